@@ -29,6 +29,7 @@ IGNORED_RECORDS = (0x02, 0x03, 0x04, 0x0F)
 EFFECT_READ, EFFECT_SET, EFFECT_DELETE, EFFECT_INCREMENT, EFFECT_BOUND = range(1, 6)
 OUTCOME_ABORTED, OUTCOME_COMMITTED, OUTCOME_STAGED = 1, 2, 4
 VOTE_PENDING, VOTE_COMMITTED = 0, 1
+COUNTED_FLAG = 1 << 62
 
 Piece = collections.namedtuple("Piece", "pack offset length root_length root_hash after_index applied_index")
 Intent = collections.namedtuple("Intent", "id attempt participant state clock effects")
@@ -357,8 +358,10 @@ def resolve_contents(shards, is_salvage_copy, statistics):
     for intent in intents:
         applies = is_committed(intent, transactions.get(intent.id), grants, last_grants, lambda slot: incomplete_shards[get_shard_index(slot)])
         statistics["committed_intent_count" if applies else "ignored_intent_count"] += 1
+        stops_clock = not (applies and intent.attempt[2] & COUNTED_FLAG)
         for kind, key, argument in intent.effects:
-            key_clocks[key] = min(intent.clock, key_clocks.get(key, intent.clock))
+            if stops_clock:
+                key_clocks[key] = min(intent.clock, key_clocks.get(key, intent.clock))
             if applies:
                 apply_effect(values, kind, key, argument)
 

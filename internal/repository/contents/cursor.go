@@ -28,8 +28,9 @@ type cursor struct {
 	iterator *repository.Iterator
 	// hasStored is true if iterator is at a record, and isConsumed if that record has been used.
 	hasStored, isConsumed bool
-	effects               []pendingEffect
-	buffer                []byte
+	// resolution has the effects that the cursor has not passed yet.
+	resolution
+	buffer []byte
 
 	// These fields describe the current record. entry is valid if kind is record.KindValue.
 	recordKey, recordValue []byte
@@ -56,7 +57,7 @@ func (s *Snapshot) newCursor(ctx context.Context, slots slotRange, pattern readP
 	pending, c.err = s.getPendingState(ctx, id)
 	if c.err == nil {
 		c.state = &pending.ShardState
-		c.effects, c.err = s.getEffects(ctx, id, pending)
+		c.resolution, c.err = s.getResolution(ctx, id, pending)
 	}
 	if c.err == nil {
 		c.shard, c.err = s.ReadShard(ctx, id)
@@ -168,7 +169,7 @@ func (c *cursor) resolve(isStored bool) (exists bool, err error) {
 		c.recordValue = c.buffer
 	}
 	c.entry = Entry{Key: name, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
-	return exists && !isExpired(c.state, name, value), nil
+	return exists && !c.clocks.IsExpired(name, value, c.state.Header.ClockMillis), nil
 }
 
 // resolveTransaction decides the current record if it is staged, and reports whether it exists afterwards.

@@ -17,7 +17,7 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (entry Entry, found bool
 	if err != nil {
 		return Entry{}, false, err
 	}
-	effects, err := s.resolveIntents(ctx, id, slices.DeleteFunc(slices.Clone(state.Intents), func(intent record.Intent) bool {
+	resolved, err := s.resolveIntents(ctx, id, slices.DeleteFunc(slices.Clone(state.Intents), func(intent record.Intent) bool {
 		return !slices.ContainsFunc(intent.Effects, func(effect record.Effect) bool { return bytes.Equal(effect.Key, key) })
 	}))
 	if err != nil {
@@ -28,18 +28,13 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (entry Entry, found bool
 	if found {
 		value, err = record.DecodeValue(stored)
 	}
-	for _, pending := range effects {
+	for _, pending := range resolved.effects {
 		if err == nil && bytes.Equal(pending.effect.Key, key) {
 			value, found, err = pending.effect.Apply(value, found)
 		}
 	}
-	if err != nil || !found || isExpired(&state.ShardState, key, value) {
+	if err != nil || !found || resolved.clocks.IsExpired(key, value, state.Header.ClockMillis) {
 		return Entry{}, false, s.wrapError(id, err)
 	}
 	return Entry{Key: bytes.Clone(key), Value: bytes.Clone(value.Data), ExpiresAtMillis: value.ExpiresAtMillis}, true, nil
-}
-
-// isExpired avoids the lookup of the key's own clock for the values that the shard's clock keeps.
-func isExpired(state *record.ShardState, key []byte, value record.Value) bool {
-	return value.IsExpired(state.Header.ClockMillis) && value.IsExpired(state.GetClockMillis(key))
 }

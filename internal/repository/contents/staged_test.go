@@ -45,8 +45,8 @@ func TestStagedTransactionIsCommittedIfAndOnlyIfAllGrantsAreInTheCut(t *testing.
 			return nil
 		}))
 	}
-	if kindCounts[record.KindHeader] != 64 || kindCounts[record.KindIntent] != 16 || kindCounts[record.KindBucketedTransaction] != 6 {
-		t.Errorf("stored records by kind = %v, expected 64 headers, 16 votes and 6 ids", kindCounts)
+	if kindCounts[record.KindHeader] != 64 || kindCounts[record.KindIntent] != 18 || kindCounts[record.KindBucketedTransaction] != 8 {
+		t.Errorf("stored records by kind = %v, expected 64 headers, 18 votes and 8 ids", kindCounts)
 	}
 }
 

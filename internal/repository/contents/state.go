@@ -27,6 +27,13 @@ type pendingEffect struct {
 	effect    *record.Effect
 }
 
+// resolution is what the recovery rule makes of the intents of a shard.
+type resolution struct {
+	// effects has the writes of the committed intents, ordered by record key.
+	effects []pendingEffect
+	clocks  record.KeyClocks
+}
+
 // lazyValue is loaded on first use, and again after an error.
 type lazyValue[Value any] struct {
 	mutex    sync.Mutex
@@ -44,12 +51,12 @@ func (l *lazyValue[Value]) loadValue(load func() (Value, error)) (value Value, e
 	return l.value, err
 }
 
-// pendingState is what the shard-level records of one shard say. Loading effects needs the votes of other
+// pendingState is what the shard-level records of one shard say. Loading resolution needs the votes of other
 // shards, but loading those needs nothing else, so the locks cannot deadlock.
 type pendingState struct {
 	record.ShardState
-	effects   lazyValue[[]pendingEffect]
-	byteCount int64
+	resolution lazyValue[resolution]
+	byteCount  int64
 }
 
 // cutReader implements record.Cut.
@@ -112,30 +119,36 @@ func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*pendingStat
 	return state, nil
 }
 
-// getEffects returns the writes of the committed intents of a shard, which it resolves on first use.
-func (s *Snapshot) getEffects(ctx context.Context, id base.ShardID, state *pendingState) ([]pendingEffect, error) {
-	return state.effects.loadValue(func() ([]pendingEffect, error) { return s.resolveIntents(ctx, id, state.Intents) })
+// getResolution resolves all intents of a shard on first use.
+func (s *Snapshot) getResolution(ctx context.Context, id base.ShardID, state *pendingState) (resolution, error) {
+	return state.resolution.loadValue(func() (resolution, error) { return s.resolveIntents(ctx, id, state.Intents) })
 }
 
-// resolveIntents returns the writes of those intents that the recovery rule commits, ordered by record key.
-func (s *Snapshot) resolveIntents(ctx context.Context, id base.ShardID, intents []record.Intent) ([]pendingEffect, error) {
+func (s *Snapshot) resolveIntents(ctx context.Context, id base.ShardID, intents []record.Intent) (resolved resolution, err error) {
 	// A hot key can have hundreds of intents, and on S3 each lookup takes a round trip.
-	resolved := make([][]pendingEffect, len(intents))
+	isCommitted := make([]bool, len(intents))
 	lookups, lookupContext := errgroup.WithContext(ctx)
 	for index := range intents {
 		s.lookupTokens <- struct{}{}
 		lookups.Go(func() (err error) {
 			defer func() { <-s.lookupTokens }()
-			resolved[index], err = s.resolveIntent(lookupContext, s.getSlotRange(id), &intents[index])
+			isCommitted[index], err = record.IsIntentCommitted(cutReader{lookupContext, s}, &intents[index])
 			return err
 		})
 	}
-	if err := lookups.Wait(); err != nil {
-		return nil, s.wrapError(id, err)
+	err = lookups.Wait()
+	resolved.clocks = record.KeyClocks{}
+	for index := 0; index < len(intents) && err == nil; index++ {
+		resolved.clocks.AddIntent(&intents[index], isCommitted[index])
+		if isCommitted[index] {
+			resolved.effects, err = appendWrites(resolved.effects, s.getSlotRange(id), &intents[index])
+		}
 	}
-	effects := slices.Concat(resolved...)
-	slices.SortFunc(effects, func(a, b pendingEffect) int { return bytes.Compare(a.recordKey, b.recordKey) })
-	return effects, s.wrapError(id, checkEffectsCommute(effects))
+	if err != nil {
+		return resolution{}, s.wrapError(id, err)
+	}
+	slices.SortFunc(resolved.effects, func(a, b pendingEffect) int { return bytes.Compare(a.recordKey, b.recordKey) })
+	return resolved, s.wrapError(id, checkEffectsCommute(resolved.effects))
 }
 
 // checkEffectsCommute returns an error if the order of the sorted effects could matter. Only
@@ -150,12 +163,7 @@ func checkEffectsCommute(effects []pendingEffect) error {
 	return nil
 }
 
-func (s *Snapshot) resolveIntent(ctx context.Context, slots slotRange, intent *record.Intent) ([]pendingEffect, error) {
-	isCommitted, err := record.IsIntentCommitted(cutReader{ctx, s}, intent)
-	if !isCommitted {
-		return nil, err
-	}
-	var effects []pendingEffect
+func appendWrites(effects []pendingEffect, slots slotRange, intent *record.Intent) ([]pendingEffect, error) {
 	for index := range intent.Effects {
 		effect := &intent.Effects[index]
 		if slot := base.ComputeSlot(effect.Key); slot < slots.start || slot >= slots.end {

@@ -34,6 +34,8 @@ var ErrClockBehind = errors.New("the shard has overdue keys, and could not advan
 type cutClock struct {
 	// startMillis is at most the replicated clock at the cut. Keys up to it have expired already.
 	startMillis int64
+	// startIndex is at most the applied index of the cut.
+	startIndex uint64
 	// millis starts as the leader's time at the cut, and only decreases.
 	millis atomic.Int64
 	// views is held for reading by each View that reports to the clock. None starts once isFinal is set.
@@ -74,16 +76,16 @@ func (s *Service) StartCutClocks() CutClocks {
 	s.shardsMutex.RLock()
 	defer s.shardsMutex.RUnlock()
 	for group, local := range s.shards {
-		dueMillis := local.expiry.findEarliestMillis()
-		if dueMillis == noExpiry || s.isRedoPending(group) {
-			continue
-		}
 		term, isServing := s.host.GetServingTerm(group)
-		startMillis, nowMillis := local.publishedClockMillis.Load(), local.estimateTimeMillis()
-		if !isServing || nowMillis-max(dueMillis, startMillis) <= maxCutClockLag.Milliseconds() {
+		if !isServing || !local.records.getPublishedHeader().HasExpiries || s.isRedoPending(group) {
 			continue
 		}
-		clock := &cutClock{startMillis: startMillis, done: make(chan struct{})}
+		dueMillis := min(local.locks.findEarliestExpiry(), local.expiry.findEarliestMillis())
+		startMillis, nowMillis := local.publishedClockMillis.Load(), local.estimateTimeMillis()
+		if nowMillis-max(dueMillis, startMillis) <= maxCutClockLag.Milliseconds() {
+			continue
+		}
+		clock := &cutClock{startMillis: startMillis, startIndex: local.GetAppliedIndex(), done: make(chan struct{})}
 		clock.millis.Store(nowMillis)
 		local.values.cutClock.Store(clock)
 		clocks[group] = clock
@@ -129,8 +131,8 @@ func (s *Service) finishCutClock(local *shard, clock *cutClock, term uint64, cut
 	if local.stored.GetApplied().Term != term || local.values.cutClock.Load() != clock {
 		return multiraft.ErrNotLeader
 	}
-	// An intent keeps its key alive after this, even one that has not read it.
-	err := local.View(new(View), &Selection{IsRange: true}, func(view *View) error {
+	// An intent keeps its key alive after this, even one that has not read it. The cut decides its own intents.
+	err := local.View(new(View), &Selection{IsRange: true, firstIndex: clock.startIndex + 1}, func(view *View) error {
 		for recordKey, pending := range view.patches {
 			if pending.clockMillis >= cutMillis {
 				continue

@@ -90,6 +90,20 @@ func TestCutClockPassesOnlyKeysThatNoClientSeesAgain(t *testing.T) {
 	}
 }
 
+func TestUndecidedIntentOfACutDoesNotLowerItsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		h.expect("OK", newSet("locked", "v", FlagExpireAfter, 1000))
+		h.prepareCounted("IFEXISTS locked")
+		stallReplication(h, 4*time.Second)
+		time.Sleep(3 * time.Second)
+		expected := time.Now().UnixMilli()
+		if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil || clockMillis != expected {
+			t.Errorf("clock of the cut = %d, %v, expected %d", clockMillis, err, expected)
+		}
+	})
+}
+
 // failedReplication leaves the outcome of every proposal unknown.
 type failedReplication struct{ testReplication }
 

@@ -1,11 +1,13 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // newHostWithDueIntents makes each key due under an intent whose commit is known, but not logged.
@@ -80,4 +82,52 @@ func TestSessionWaitsForADueKeyOnlyIfALogEntryCanExpireIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// prepareCounted grants a counted attempt at the current time.
+func (h *testHost) prepareCounted(operations string) AttemptKey {
+	action := newTestAction(1, ActionPrepare, operations)
+	action.Key.Sequence |= record.CountedFlag
+	command := AppendAction(nil, action)
+	SetActionsTime(command, time.Now().UnixMilli())
+	h.mustExecute(command)
+	return action.Key
+}
+
+// The cut lacks the overdue key if the intent is committed, so a read during its barrier must lack it too.
+func TestReadAfterACutAgreesWithItOnAnOverdueKeyUnderAnIntent(t *testing.T) {
+	for operations, ttlMillis := range map[string]int64{"INCRBY a 1": 20, "IFEQ a 1": 20, "IFGE a 0": 20, "PEXPIRE a 20": 60_000} {
+		for isCommitted, expected := range map[bool]string{true: "nil", false: "1"} {
+			t.Run(fmt.Sprint(operations, " committed ", isCommitted), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					h := newTestHost(t)
+					h.expect("OK", newSet("a", "1", FlagExpireAfter, ttlMillis))
+					key := h.prepareCounted(operations)
+					h.SetTransactionHandler(probeFunc(func([]Pending) (bool, error) {
+						if isCommitted {
+							h.GetReplica(testGroup).StoreOutcome(key, true)
+						}
+						return isCommitted, nil
+					}))
+					time.Sleep(time.Second)
+					if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil {
+						t.Fatal(err)
+					} else if lag := time.Since(time.UnixMilli(max(clockMillis, h.getShard(testGroup).publishedClockMillis.Load()))); lag > maxCutClockLag {
+						t.Errorf("the clock of the cut lags by %v, expected at most %v", lag, maxCutClockLag)
+					}
+					h.isHolding.Store(true)
+					h.expect(expected, newGet("a"))
+				})
+			})
+		}
+	}
+}
+
+func TestGuardOfAKeyThatIsNotDueDelaysNoRead(t *testing.T) {
+	h := newTestHost(t)
+	h.expect("OK", newSet("a", "1", FlagExpireAfter, 600_000))
+	h.prepareCounted("IFEQ a 1")
+	h.SetTransactionHandler(probeFunc(func([]Pending) (bool, error) { return false, ErrUndecided }))
+	h.isHolding.Store(true)
+	h.expect("1", newGet("a"))
 }

@@ -187,3 +187,16 @@ func (t *lockTable) hasUnlockedKey(keys [][]byte) bool {
 	defer t.mutex.Unlock()
 	return slices.ContainsFunc(keys, func(key []byte) bool { return t.find(key) == nil })
 }
+
+// findEarliestExpiry returns the lowest expiry time that an intent sets, or noExpiry. It is safe for concurrent use.
+func (t *lockTable) findEarliestExpiry() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	earliestMillis := int64(noExpiry)
+	for keyLock := range t.all() {
+		for held := (*keyLock).firstHolder; held != nil; held = held.next {
+			earliestMillis = selectEarlierExpiry(earliestMillis, held.effect.Value.ExpiresAtMillis)
+		}
+	}
+	return earliestMillis
+}

@@ -63,7 +63,9 @@ func TestKeyWithAnIntentDoesNotExpire(t *testing.T) {
 	for key, data := range p.records {
 		_ = cut.AddRecord(record.Kind(key[2]), data)
 	}
-	if clockMillis := cut.GetClockMillis([]byte("a")); clockMillis != p.timeMillis-50 {
+	clocks := record.KeyClocks{}
+	clocks.AddIntent(&cut.Intents[0], false)
+	if clockMillis := clocks["a"]; clockMillis != p.timeMillis-50 {
 		t.Errorf("clock of the key in a cut = %d, expected that of the grant, %d", clockMillis, p.timeMillis-50)
 	}
 	p.replica.StoreOutcome(getTestAttempt(1), false)

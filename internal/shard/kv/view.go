@@ -26,12 +26,15 @@ type Selection struct {
 	IsListing bool
 	// Term is the reader's.
 	Term uint64
+	// firstIndex omits the intents that were granted before that index.
+	firstIndex uint64
 	// session, if not nil, receives the version of the keys.
 	session *ReadSession
 }
 
 // View is a storage.Reader of the applied state in which the selected keys have the values that
-// clients see: with the intents that are known to be committed, and unexpired under an intent.
+// clients see: with the intents that are known to be committed, and unexpired under an intent that
+// stops their clock.
 type View struct {
 	storage.Reader
 	// Undecided lists the intents on the keys that have no known outcome, and for which needsProbe
@@ -54,6 +57,8 @@ type View struct {
 type patch struct {
 	effect      record.Effect
 	clockMillis int64
+	// guards lists the intents that write nothing, but whose unknown commit would let the key expire.
+	guards []Pending
 }
 
 // View calls read with the latest state of the selected keys. It reuses view.
@@ -74,6 +79,9 @@ func (r *Replica) View(view *View, selection *Selection, read func(*View) error)
 			}
 			if !isConsistent || r.values.cutClock.Load() != clock {
 				return errOutdatedView
+			}
+			if err := view.addGuardsOfOverdueKeys(); err != nil {
+				return err
 			}
 			if reportsExpiries {
 				header, err := record.ReadHeader(reader, r.startSlot)
@@ -133,12 +141,20 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Sele
 	added := patch{effect: record.Effect{Kind: record.EffectRead}, clockMillis: math.MaxInt64}
 	for held := keyLock.firstHolder; held != nil; held = held.next {
 		granted := held.intent
-		if granted.index > index || (granted.state != record.VotePending && granted.resolveIndex <= index) {
+		isResolved := granted.state != record.VotePending && granted.resolveIndex <= index
+		if isResolved || granted.index > index || granted.index < selection.firstIndex {
 			continue
 		}
-		added.clockMillis = min(added.clockMillis, granted.clockMillis)
-		switch outcome := r.votes.getOutcomeLocked(granted); {
+		outcome, attempt := r.votes.getOutcomeLocked(granted), granted.key.GetAttempt(r.group)
+		if attempt.StopsClock(outcome == record.OutcomeCommitted) {
+			added.clockMillis = min(added.clockMillis, granted.clockMillis)
+		}
+		needsProbe := outcome == 0 && r.needsProbe(selection, keyLock, granted)
+		switch {
 		case !held.effect.IsWrite():
+			if needsProbe && !attempt.StopsClock(true) {
+				added.guards = append(added.guards, granted.describe())
+			}
 		case outcome == record.OutcomeCommitted:
 			// Only increments share a key. Their sum can exceed int64, but not after adding the value.
 			sum := added.effect.Credit + held.effect.Credit + held.effect.Debit
@@ -146,7 +162,7 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Sele
 			if len(added.effect.Value.Data) <= len(granted.inlineData) {
 				added.effect.Value.Data = bytes.Clone(added.effect.Value.Data)
 			}
-		case outcome == 0 && r.needsProbe(selection, keyLock, granted):
+		case needsProbe:
 			v.Undecided = append(v.Undecided, granted.describe())
 		}
 	}
@@ -156,15 +172,36 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Sele
 	v.patches[recordKey] = added
 }
 
+// addGuardsOfOverdueKeys extends v.Undecided by the intents whose outcome decides whether a key has expired.
+func (v *View) addGuardsOfOverdueKeys() error {
+	if len(v.patches) == 0 {
+		return nil
+	}
+	for recordKey, applied := range v.patches {
+		if len(applied.guards) == 0 {
+			continue
+		}
+		if _, _, err := v.Get([]byte(recordKey)); err != nil {
+			return err
+		}
+		if v.overdueCount > 0 {
+			v.Undecided, v.overdueCount = append(v.Undecided, applied.guards...), 0
+		}
+	}
+	return nil
+}
+
+// noteRead takes the record of a key without intents.
 func (v *View) noteRead(recordKey, data []byte) {
-	if v.cutClock == nil || data == nil {
-		return
+	if v.cutClock != nil && data != nil {
+		v.noteExpiry(record.GetExpiry(recordKey, data), math.MaxInt64)
 	}
-	clockMillis := v.clockMillis
-	if _, hasIntent := v.patches[string(recordKey)]; hasIntent {
-		clockMillis = v.cutClock.startMillis
-	}
-	if expiresAtMillis := record.GetExpiry(recordKey, data); expiresAtMillis > clockMillis {
+}
+
+// noteExpiry records the expiry time of a value that was read, unless the reader or the cut has it expired
+// by the replicated clock. keyClockMillis is that of the key's patch.
+func (v *View) noteExpiry(expiresAtMillis, keyClockMillis int64) {
+	if v.cutClock != nil && expiresAtMillis > max(v.cutClock.startMillis, min(v.clockMillis, keyClockMillis)) {
 		v.earliestExpiry = min(v.earliestExpiry, expiresAtMillis)
 	}
 }
@@ -172,9 +209,9 @@ func (v *View) noteRead(recordKey, data []byte) {
 // Get implements storage.Reader.
 func (v *View) Get(recordKey []byte) ([]byte, bool, error) {
 	data, found, err := v.Reader.Get(recordKey)
-	v.noteRead(recordKey, data)
 	applied, isPatched := v.patches[string(recordKey)]
 	if !isPatched || err != nil {
+		v.noteRead(recordKey, data)
 		return data, found, err
 	}
 	var value record.Value
@@ -190,6 +227,7 @@ func (v *View) Get(recordKey []byte) ([]byte, bool, error) {
 	if value, found, err = applied.effect.Apply(value, found); !found {
 		return nil, false, err
 	}
+	v.noteExpiry(value.ExpiresAtMillis, applied.clockMillis)
 	if value.ExpiresAtMillis > applied.clockMillis {
 		header, err := record.ReadHeader(v.Reader, v.startSlot)
 		if err != nil {

@@ -47,12 +47,14 @@ func (v *viewSource) hasOneReply(operations []Operation) bool {
 	}
 	key := operations[0].Key
 	value, found := v.getValue(key)
+	nowMillis := v.local.estimateTimeMillis()
 	v.local.mutex.Lock()
 	defer v.local.mutex.Unlock()
 	voted := v.local.votes.find(v.view.Undecided[0].Key)
 	hasIntent := voted != nil && voted.intent != nil
 	return found && hasIntent && slices.ContainsFunc(voted.intent.holders, func(held holder) bool {
-		return held.effect.Kind == record.EffectSet && bytes.Equal(held.effect.Key, key) && bytes.Equal(held.effect.Value.Data, value.Data)
+		setsKey := held.effect.Kind == record.EffectSet && bytes.Equal(held.effect.Key, key)
+		return setsKey && bytes.Equal(held.effect.Value.Data, value.Data) && !held.effect.Value.IsExpired(nowMillis)
 	})
 }
 

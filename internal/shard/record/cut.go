@@ -28,8 +28,6 @@ type ShardState struct {
 	grants map[grantKey]bool
 	// lastGrants has the latest granted attempt of each id.
 	lastGrants map[string]Attempt
-	// clocks has the lowest Intent.ClockMillis of each key with a pending intent.
-	clocks map[string]int64
 	// countedGrants has the grants for which ComputeChecksum corrects.
 	countedGrants []countedGrant
 }
@@ -52,7 +50,7 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 		return err
 	}
 	if s.grants == nil {
-		s.grants, s.lastGrants, s.clocks = map[grantKey]bool{}, map[string]Attempt{}, map[string]int64{}
+		s.grants, s.lastGrants = map[grantKey]bool{}, map[string]Attempt{}
 	}
 	s.grants[grantKey{base.ComputeSlot(intent.ID), intent.Attempt}] = intent.State.IsGrant()
 	if intent.State.IsGrant() && s.lastGrants[string(intent.ID)].Compare(intent.Attempt) < 0 {
@@ -61,26 +59,11 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 	s.addCountedGrant(&intent)
 	if intent.State == VotePending {
 		s.Intents = append(s.Intents, intent)
-		for index := range intent.Effects {
-			key := string(intent.Effects[index].Key)
-			if clockMillis, found := s.clocks[key]; !found || intent.ClockMillis < clockMillis {
-				s.clocks[key] = intent.ClockMillis
-			}
-		}
 	}
 	return nil
 }
 
 func (s *ShardState) isIncomplete() bool { return s.IsSalvaged && !s.Header.IsFenced }
-
-// GetClockMillis returns the time that decides whether the user's key has expired. It stands still
-// while the key has a pending intent, committed or not.
-func (s *ShardState) GetClockMillis(key []byte) int64 {
-	if clockMillis, found := s.clocks[string(key)]; found {
-		return min(clockMillis, s.Header.ClockMillis)
-	}
-	return s.Header.ClockMillis
-}
 
 // IsIntentCommitted is the recovery rule: an attempt is committed if and only if the record of its
 // id says so, or that record is staged for it and every participant has granted it. A vote or a staged

@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"testing"
 
@@ -68,22 +67,33 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 	}
 }
 
-// Another rule would change the contents of stored cuts.
-func TestKnownIssueCutKeepsAnOverdueKeyOfACommittedTransaction(t *testing.T) {
-	id, key := []byte("t"), []byte("k")
-	home, own := &ShardState{Header: Header{Buckets: Buckets{OpenBucket: 9}}}, &ShardState{Header: Header{ClockMillis: 2000}}
-	cut := testCut{testkit.MapStore{}, map[base.Slot]*ShardState{base.ComputeSlot(id): home, 0: own}}
-	intent := Intent{ID: id, Attempt: exampleAttempt, Coordinator: 1, ClockMillis: 100, Effects: []Effect{{Kind: EffectIncrement, Key: key}}}
-	_ = own.AddRecord(KindIntent, AppendIntent(nil, &intent))
-	cut.Set(Bucket(9).AppendKey(nil, base.ComputeSlot(id), id), AppendTransaction(nil, &Transaction{Outcome: OutcomeCommitted, Attempt: exampleAttempt}))
-	if isCommitted, err := IsIntentCommitted(cut, &intent); !isCommitted || err != nil {
-		t.Fatalf("IsIntentCommitted = %t, %v, expected true", isCommitted, err)
+// Stored cuts without counted attempts must keep their contents.
+func TestCutExpiresAKeyIfAllItsIntentsAreCountedAndCommitted(t *testing.T) {
+	type holder struct {
+		sequence    uint64
+		isCommitted bool
 	}
-	var violation error
-	if clockMillis := own.GetClockMillis(key); clockMillis != own.Header.ClockMillis {
-		violation = fmt.Errorf("GetClockMillis = %d, expected %d", clockMillis, own.Header.ClockMillis)
+	key := []byte("k")
+	for name, test := range map[string]struct {
+		holders  []holder
+		expected bool
+	}{
+		"committed":        {[]holder{{CountedFlag, true}}, true},
+		"undecided":        {[]holder{{CountedFlag, false}}, false},
+		"not counted":      {[]holder{{1, true}}, false},
+		"one is undecided": {[]holder{{CountedFlag, false}, {CountedFlag + 1, true}}, false},
+	} {
+		clocks := KeyClocks{}
+		for _, held := range test.holders {
+			intent := Intent{Attempt: Attempt{Sequence: held.sequence}, ClockMillis: 100, Effects: []Effect{{Kind: EffectIncrement, Key: key}}}
+			clocks.AddIntent(&intent, held.isCommitted)
+		}
+		for expiresAtMillis, expected := range map[int64]bool{100: true, 2000: test.expected, 2001: false} {
+			if actual := clocks.IsExpired(key, Value{ExpiresAtMillis: expiresAtMillis}, 2000); actual != expected {
+				t.Errorf("%s: IsExpired = %t for the expiry time %d, expected %t", name, actual, expiresAtMillis, expected)
+			}
+		}
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
 func TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks(t *testing.T) {

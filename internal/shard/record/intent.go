@@ -102,7 +102,7 @@ type Intent struct {
 	ID          []byte
 	Attempt     Attempt
 	Participant Participant
-	// ClockMillis is the shard's clock at the grant. While the intent is pending, that value decides
+	// ClockMillis is the shard's clock at the grant. While Attempt.StopsClock holds, that value decides
 	// the expiry of its keys. It is math.MaxInt64 in version 1.
 	ClockMillis int64
 	// Effects has one element for each distinct key, and is empty unless State is VotePending.

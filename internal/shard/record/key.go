@@ -8,7 +8,7 @@
 //
 //  1. Pass its shard-level records to ShardState.AddRecord.
 //  2. For each intent for which IsIntentCommitted, pass its effects through Effect.Apply, in any order.
-//  3. Drop the values for which Value.IsExpired(ShardState.GetClockMillis(key)).
+//  3. Pass all intents to KeyClocks.AddIntent, and drop the values for which KeyClocks.IsExpired.
 //  4. Pass each transaction record through ResolveTransaction.
 package record
 

@@ -3,6 +3,6 @@ package record
 // WithoutIntents returns the part of s that Cut.GetShardState needs, which retains no key or value.
 func (s *ShardState) WithoutIntents() *ShardState {
 	votes := *s
-	votes.Intents, votes.clocks = nil, nil
+	votes.Intents = nil
 	return &votes
 }

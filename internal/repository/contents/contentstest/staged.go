@@ -66,6 +66,17 @@ func (b *Builder) AddStagedTransactions() (map[string]record.Value, map[string]r
 	b.Set("locked", "5", clockMillis)
 	b.addVote("locking", record.Attempt{Term: 3}, record.VotePending, "locked")
 	values["locked"] = record.Value{Data: []byte("5"), ExpiresAtMillis: clockMillis}
+	// A committed one does so only if its attempt is not counted.
+	for id, sequence := range map[string]uint64{"due": record.CountedFlag, "due-uncounted": 1} {
+		committed := record.Transaction{Outcome: record.OutcomeCommitted, Attempt: record.Attempt{Term: 3, Sequence: sequence}}
+		b.Set(id, "5", clockMillis)
+		b.addVote(id, committed.Attempt, record.VotePending, id)
+		b.SetRecord(header.OpenBucket.AppendKey(nil, base.ComputeSlot([]byte(id)), []byte(id)), record.AppendTransaction(nil, &committed))
+		outcomes[id] = record.OutcomeCommitted
+	}
+	header.TransactionSum -= record.ComputeTerm(base.ComputeSlot([]byte("due")), record.Attempt{Term: 3, Sequence: record.CountedFlag}, b.findFirstSlot("due"))
+	b.SetRecord(record.AppendKey(nil, b.findFirstSlot("due"), record.KindHeader, nil), record.AppendHeader(nil, header))
+	values["due-uncounted"] = record.Value{Data: []byte("6"), ExpiresAtMillis: clockMillis}
 	return values, outcomes
 }
 

@@ -20,7 +20,7 @@ func TestRedoOfCopiesCompletesOrListsEveryTransaction(t *testing.T) {
 				c := newRedoCluster(t, seed)
 				c.paddingLength = int(seed%2) * 5000
 				if seed%8 == 0 {
-					c.version = base.MinClusterVersion // The transactions precede `upgrade finalize`.
+					c.version = versionWithoutWriteSets
 				}
 				checkRandomCopies(c, seed%8 < 3)
 			})
@@ -30,7 +30,7 @@ func TestRedoOfCopiesCompletesOrListsEveryTransaction(t *testing.T) {
 
 func checkRandomCopies(c *testCluster, isAligned bool) {
 	payments, _ := c.sendRandomPayments(nil)
-	c.version = base.ClusterVersion3
+	c.version = base.MaxClusterVersion
 	c.pending = topology.PendingRedo{Generation: 1, Epoch: 1, Shards: []base.ShardID{1, 2, 3, 4}}
 	for _, original := range c.nodes {
 		entryCount := len(original.log)

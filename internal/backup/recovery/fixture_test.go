@@ -24,6 +24,9 @@ import (
 // shardTags has a hash tag for each shard of a testCluster.
 var shardTags = []string{"{b}", "{c}", "{d}", "{a}"}
 
+// versionWithoutWriteSets gives transactions the evidence that release 0.2.0 has left in an upgraded cluster.
+const versionWithoutWriteSets base.ClusterVersion = 2
+
 // testCluster runs the commit protocol on one unreplicated shard per node. It implements searchEnvironment.
 type testCluster struct {
 	t       *testing.T
@@ -34,7 +37,7 @@ type testCluster struct {
 	packets []func()
 	// lookupDelay is the simulated time that each lookup takes.
 	lookupDelay time.Duration
-	// version is base.MinClusterVersion unless the shards keep write sets.
+	// version is versionWithoutWriteSets by default.
 	version    base.ClusterVersion
 	pending    topology.PendingRedo
 	watermarks survivorWatermarks
@@ -71,7 +74,7 @@ type testNode struct {
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: make([]*testNode, len(shardTags))}
-	c.search, c.version = suspectSearch{c}, base.MinClusterVersion
+	c.search, c.version = suspectSearch{c}, versionWithoutWriteSets
 	for index := range c.nodes {
 		c.startNode(base.NodeID(index+1), 1, nil)
 	}

@@ -23,7 +23,7 @@ import (
 
 func newRedoCluster(t *testing.T, seed uint64) *testCluster {
 	c := newTestCluster(t, seed)
-	c.version, c.lookupDelay, c.watermarks = base.ClusterVersion3, txn.TickInterval, survivorWatermarks{}
+	c.version, c.lookupDelay, c.watermarks = base.MaxClusterVersion, txn.TickInterval, survivorWatermarks{}
 	return c
 }
 

@@ -17,7 +17,8 @@ import (
 const selectorHelp = `
 
 ID may be "latest", or @TIME for the newest recovery point or snapshot at or before an RFC 3339 time,
-such as @2027-03-01T14:36:55Z or @now.`
+such as @2027-03-01T14:36:55Z or @now. scheduled@TIME is the snapshot that was scheduled for exactly
+that time, such as midnight.`
 
 // repositoryFlags are the settings with which a command reads a repository.
 type repositoryFlags struct {

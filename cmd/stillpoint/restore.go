@@ -31,7 +31,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore ID",
 		Short: "Load a snapshot into a running cluster",
 		Long: `Load a snapshot into a running cluster of any node and shard count. ID may be "latest", or
-@TIME for the newest recovery point at or before an RFC 3339 time.
+@TIME for the newest recovery point at or before an RFC 3339 time. scheduled@TIME is the snapshot
+that was scheduled for exactly that time.
 
 The nodes read the repository, verify the snapshot and stage it beside the live data. Only then
 are clients refused (LOADING), the replaced contents snapshotted, and all shards switched at once.

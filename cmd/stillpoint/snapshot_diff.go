@@ -24,7 +24,7 @@ func newSnapshotDiffCommand() *cobra.Command {
 
 Bytes and expiry times are encoded as in "snapshot dump". With --json, the objects are streamed as the
 array "changes" of one document. Without --exit-code, the exit status is 0 whether or not they differ.` + selectorHelp,
-		Example: `  stillpoint snapshot diff @2027-03-01T14:00:00Z @now --repository /backups/payments --prefix acct:
+		Example: `  stillpoint snapshot diff scheduled@2027-03-01T14:00:00Z @now --repository /backups/payments --prefix acct:
   stillpoint snapshot diff ID latest --repository /backups/payments --after-repository /backups/drill --ignore-expired --exit-code`,
 		Args: cobra.ExactArgs(2),
 	}

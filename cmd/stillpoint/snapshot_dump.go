@@ -43,7 +43,7 @@ for text that a spreadsheet would evaluate as a formula.
 The snapshot's id and the row count go to stderr, and into the metadata of a Parquet file. With --output
 they go to stdout, with the file's SHA-256. Output on stdout is complete only if the exit status is 0.` + selectorHelp,
 		Example: `  stillpoint snapshot dump latest --repository /backups/payments --prefix acct: > accounts.jsonl
-  stillpoint snapshot dump @2027-03-01T00:00:00Z --repository /backups/payments --format parquet --output march.parquet --json`,
+  stillpoint snapshot dump scheduled@2027-03-01T00:00:00Z --repository /backups/payments --format parquet --output march.parquet --json`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags, prefix := addRepositoryFlags(command), addPrefixFlags(command)

@@ -23,6 +23,7 @@ func loadNodeKeys(files repository.KeyFiles) (repository.Options, error) {
 		return repository.Options{}, newUsageError("--public-key needs --signing-key-file, or the node would refuse its own snapshots")
 	}
 	options, err := files.Load()
+	options.IdentityFiles = files.IdentityFiles
 	if len(options.PublicKeys) > 0 {
 		options.PublicKeys = append(options.PublicKeys, options.GetSigningPublicKey())
 	}

@@ -11,10 +11,12 @@ import (
 )
 
 type listedSnapshot struct {
-	ID         string          `json:"id"`
-	CutTime    time.Time       `json:"cut_time"`
-	ShardCount int             `json:"shard_count"`
-	Kind       repository.Kind `json:"kind"`
+	ID               string          `json:"id"`
+	CutTime          time.Time       `json:"cut_time"`
+	ShardCount       int             `json:"shard_count"`
+	Kind             repository.Kind `json:"kind"`
+	ScheduledTime    time.Time       `json:"scheduled_time,omitzero"`
+	VerificationTime time.Time       `json:"last_verification_time,omitzero"`
 }
 
 func init() { registerCommand("snapshot", newSnapshotListCommand) }
@@ -26,7 +28,8 @@ func newSnapshotListCommand() *cobra.Command {
 		Long: `List the COMPLETE snapshots of a repository, oldest first.
 
 A snapshot with a damaged manifest is left out, with a warning on stderr. Recovery points are not
-listed; "snapshot window" shows their period.`,
+listed; "snapshot window" shows their period. LAST VERIFIED is the start of the last scrub that read
+all of the snapshot.`,
 		Example: `  stillpoint snapshot list --repository /backups/payments
   stillpoint snapshot list --repository 's3://backups/payments?region=eu-west-1' --json`,
 	}
@@ -53,17 +56,42 @@ func runSnapshotList(command *cobra.Command, source *repository.Repository, sour
 		}
 	}
 	listed := make([]listedSnapshot, len(listing.Manifests))
+	heads := headCache{}
 	for index, manifest := range listing.Manifests {
-		listed[index] = listedSnapshot{manifest.ID, manifest.CutTime, manifest.ShardCount, manifest.GetSnapshotKind()}
+		listed[index] = listedSnapshot{manifest.ID, manifest.CutTime, manifest.ShardCount, manifest.GetSnapshotKind(),
+			manifest.ScheduledTime, heads.readVerificationTime(command, source, manifest)}
 	}
 	err = printResult(command, listed, func(output io.Writer) {
-		_, _ = fmt.Fprintln(output, "ID\tCUT TIME\tSHARDS\tKIND")
+		_, _ = fmt.Fprintln(output, "ID\tCUT TIME\tSHARDS\tKIND\tLAST VERIFIED")
 		for _, entry := range listed {
-			_, _ = fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", entry.ID, entry.CutTime.Format(time.RFC3339Nano), entry.ShardCount, entry.Kind)
+			_, _ = fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\n", entry.ID, entry.CutTime.Format(time.RFC3339Nano), entry.ShardCount, entry.Kind, formatVerificationTime(entry.VerificationTime))
 		}
 	})
 	if err == nil && unknownCount > 0 {
 		return fmt.Errorf("the list is incomplete: %d manifests could not be read or checked", unknownCount)
 	}
 	return err
+}
+
+// headCache holds the newest statement of each series that has been read.
+type headCache map[string]repository.Statement
+
+// readVerificationTime returns zero if no scrub is known to have read all of cut.
+func (h headCache) readVerificationTime(command *cobra.Command, source *repository.Repository, cut repository.Manifest) time.Time {
+	series, _, _ := repository.ParseID(cut.ID) // A manifest has a valid id.
+	if _, isRead := h[series]; !isRead {
+		head, err := source.ReadHead(command.Context(), series)
+		if err != nil {
+			command.PrintErrf("stillpoint: warning: the last verification of cluster %s is unknown: %v\n", series, err)
+		}
+		h[series] = head
+	}
+	return h[series].GetVerificationTime(cut)
+}
+
+func formatVerificationTime(verificationTime time.Time) string {
+	if verificationTime.IsZero() {
+		return "never"
+	}
+	return verificationTime.Format(time.RFC3339)
 }

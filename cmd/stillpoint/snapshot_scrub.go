@@ -41,6 +41,9 @@ is 1 until then, or until they are deleted or expire. The cluster also does this
 		}); err != nil {
 			return err
 		}
+		if len(report.UntrustedIDs) > 0 {
+			command.PrintErrf("stillpoint: warning: no trusted key has signed the records of %s, so retention keeps them; start the nodes with the former signing key as --public-key, or delete them\n", strings.Join(report.UntrustedIDs, ", "))
+		}
 		switch {
 		case len(report.DamagedIDs) > 0:
 			return fmt.Errorf("%d damaged snapshots are now FAILED: %s; %s", len(report.DamagedIDs), strings.Join(report.DamagedIDs, ", "), report.Damage)

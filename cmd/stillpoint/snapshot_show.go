@@ -18,7 +18,8 @@ import (
 
 type shownSnapshot struct {
 	repository.Manifest
-	ManifestHash repository.Hash `json:"manifest_hash"`
+	ManifestHash     repository.Hash `json:"manifest_hash"`
+	VerificationTime time.Time       `json:"last_verification_time,omitzero"`
 	// KeyIDs identifies the recipient sets of the encrypted packs.
 	KeyIDs []string `json:"key_ids"`
 	// StoredBytes is the compressed size of all pieces. NewBytes is the part that this snapshot wrote.
@@ -51,11 +52,16 @@ and size of each shard. It reads no piece and needs no decryption key.` + select
 	}
 	flags := addRepositoryFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.withSnapshot(command, arguments[0], func(opened *contents.Snapshot) error {
+		return flags.withRepository(command, func(source *repository.Repository) error {
+			opened, err := flags.openSnapshot(command, source, arguments[0])
+			if err != nil {
+				return err
+			}
 			shown, err := describeSnapshot(command.Context(), opened)
 			if err != nil {
 				return err
 			}
+			shown.VerificationTime = headCache{}.readVerificationTime(command, source, opened.Manifest)
 			return printResult(command, shown, shown.printText)
 		})
 	}
@@ -92,6 +98,7 @@ func (s shownSnapshot) printText(output io.Writer) {
 		s.CutStartTime.Format(time.RFC3339Nano), s.CutEndTime.Format(time.RFC3339Nano), s.CutEndTime.Sub(s.CutStartTime))
 	_, _ = fmt.Fprintf(output, "Coverage:\t%d of %d shards, all %d slots\nGeneration:\t%d\nStored size:\t%s, of which %s is new\n",
 		len(s.Shards), s.ShardCount, base.SlotCount, s.Generation, formatBytes(s.StoredBytes), formatBytes(s.NewBytes))
+	_, _ = fmt.Fprintf(output, "Last verified:\t%s\n", formatVerificationTime(s.VerificationTime))
 	_, _ = fmt.Fprintf(output, "Encryption:\t%s\nManifest hash:\t%s\nPredecessor:\t%s\n\n", encryption, s.ManifestHash, cmp.Or(s.Predecessor.ID, "none"))
 	_, _ = fmt.Fprintln(output, "SHARD\tSLOTS\tLEADER\tTERM\tAPPLIED INDEX\tPIECES\tSTORED SIZE")
 	for _, shard := range s.Shards {

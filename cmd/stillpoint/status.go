@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
@@ -23,7 +24,7 @@ func newStatusCommand() *cobra.Command {
 		Example: "  stillpoint status --admin 127.0.0.1:7002 --json",
 	}
 	connection := addAdminFlags(command)
-	mustBeHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica can take writes, so that any one node may stop")
+	mustBeHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica can take writes, so that any one node may stop, and the nodes' identity files decrypt the newest cut")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.newClient()
 		if err != nil {
@@ -37,6 +38,11 @@ func newStatusCommand() *cobra.Command {
 		err = printResult(command, status, func(output io.Writer) { printStatus(output, status) })
 		if err == nil && *mustBeHealthy && !status.IsHealthy {
 			return fmt.Errorf("the cluster is not healthy: %s", describeHealth(status))
+		}
+		var backups snapshot.Status
+		_ = json.Unmarshal(status.Sections["snapshots"], &backups) // A new coordinator omits the section.
+		if err == nil && *mustBeHealthy && len(backups.NodesWithoutIdentity) > 0 {
+			return fmt.Errorf("the nodes %v cannot decrypt the newest cut; add its secret key to their --identity-file", backups.NodesWithoutIdentity)
 		}
 		return err
 	}

@@ -21,6 +21,9 @@ const (
 
 	// FeatureCutTimes is the scheduled time in manifests, and the last verification in statements.
 	FeatureCutTimes Feature = 4
+
+	// FeatureIdentityReports is the call that asks a node for the public keys of its age identities.
+	FeatureIdentityReports Feature = 4
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

@@ -61,6 +61,8 @@ type collectionPass struct {
 	Collection
 	repository *Repository
 	freedBytes atomic.Int64
+	// format1Kept has the objects that snapshots of format 1 without an authentic manifest may need.
+	format1Kept keptObjects
 }
 
 // retainedCut is a cut whose objects stay. Of a run of recovery points, only the ends are listed.
@@ -104,6 +106,11 @@ func (c *collectionPass) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	remnants, err := c.surveyFormat1Attempts(ctx, discarded)
+	if err != nil {
+		return err
+	}
+	discarded = slices.SortedStableFunc(slices.Values(append(discarded, remnants...)), func(a, b discardedCut) int { return compareIDs(a.id, b.id) })
 	if err := c.deleteGarbage(ctx, discarded); err != nil || c.IsDryRun {
 		return err
 	}
@@ -143,7 +150,7 @@ func (c *collectionPass) addDeletedSnapshots(ctx context.Context, expired []disc
 	return slices.CompactFunc(cuts, func(a, b discardedCut) bool { return a.id == b.id }), err
 }
 
-// listRetainedCuts returns the retained cuts, ordered by attempt number.
+// listRetainedCuts returns the retained cuts with authentic manifests, ordered by attempt number.
 func (c *collectionPass) listRetainedCuts() []retainedCut {
 	var cuts []retainedCut
 	if newest := c.Head.Manifest; newest != nil {
@@ -157,7 +164,7 @@ func (c *collectionPass) listRetainedCuts() []retainedCut {
 		}
 	}
 	for _, link := range c.Retained {
-		if getClusterID(link.ID) == c.Head.ClusterID {
+		if getClusterID(link.ID) == c.Head.ClusterID && !link.isUnauthenticated() {
 			cuts = append(cuts, retainedCut{link.ID, func(ctx context.Context) (Manifest, error) { return c.repository.loadLinkedManifest(ctx, link) }})
 		}
 	}
@@ -181,7 +188,7 @@ func (c *collectionPass) deleteGarbage(ctx context.Context, discarded []discarde
 	var firstErr error
 	for _, next := range slices.Sorted(maps.Keys(groups)) {
 		group := groups[next]
-		kept := keptObjects{references: make(objectSet)}
+		kept := keptObjects{references: maps.Clone(c.format1Kept.references), lastNumber: c.format1Kept.lastNumber}
 		var err error
 		if next > 0 {
 			err = c.keepEarlierReferences(ctx, &kept, retained[next-1])

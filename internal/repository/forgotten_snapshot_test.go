@@ -1,15 +1,14 @@
 package repository
 
 import (
-	"fmt"
+	"errors"
 	"os"
+	"slices"
 	"testing"
-
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // The upgrade to 0.2.0 left the newest snapshot out of the catalog if its manifest was absent, so Retained lacks it.
-func TestKnownIssueDeletionDamagesASnapshotThatRelease02Forgot(t *testing.T) {
+func TestDeletionKeepsTheObjectsOfASnapshotThatRelease02Forgot(t *testing.T) {
 	ctx, directory := t.Context(), t.TempDir()
 	mustSucceed(t, os.CopyFS(directory, os.DirFS("../../test/formats/testdata/0.1.0/repository")))
 	source := mustOpen(t, directory, Options{SigningKey: generateSigningOptions(t).SigningKey})
@@ -33,9 +32,29 @@ func TestKnownIssueDeletionDamagesASnapshotThatRelease02Forgot(t *testing.T) {
 	for object := range stored {
 		delete(missing, object)
 	}
-	var violation error
 	if len(missing) > 0 {
-		violation = fmt.Errorf("the listed snapshot %s lacks %d objects, expected 0", newest.ID, len(missing))
+		t.Errorf("the listed snapshot %s lacks %d objects, expected 0", newest.ID, len(missing))
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestSnapshotsOfRelease01WithoutTrustedSignaturesAreDeletedOneByOne(t *testing.T) {
+	ctx, directory := t.Context(), t.TempDir()
+	mustSucceed(t, os.CopyFS(directory, os.DirFS("../../test/formats/testdata/0.1.0/repository")))
+	reader, target := mustOpen(t, directory, Options{}), mustOpen(t, directory, generateSigningOptions(t))
+	listing, err := reader.ListSnapshots(ctx)
+	mustSucceed(t, err)
+	clusterID := getClusterID(listing.Manifests[0].ID)
+	// The former key has signed the deletion of snapshot 2.
+	for _, number := range []uint64{2, 1, 3, 4} {
+		id := FormatID(clusterID, number)
+		cluster, err := OpenRetiredCluster(ctx, target, clusterID, "auditor")
+		mustSucceed(t, err)
+		_, err = cluster.DeleteCuts(ctx, []string{id}, false, "expired")
+		mustSucceed(t, err)
+		listing.Manifests = slices.DeleteFunc(listing.Manifests, func(manifest Manifest) bool { return manifest.ID == id })
+		for _, manifest := range listing.Manifests {
+			mustSucceed(t, NewCutChecker(reader).CheckObjectsExist(ctx, manifest))
+		}
+	}
+	mustSucceed(t, reader.ListObjects(ctx, clusterID+"-", func(object Object) error { return errors.New(object.getPath() + " was not deleted") }))
 }

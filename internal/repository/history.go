@@ -201,6 +201,9 @@ type ClusterState struct {
 	Holds []Event
 	// Policy is that of the last EventPolicy, or nil.
 	Policy json.RawMessage
+
+	// deletedIDs has the snapshot of each EventDeletion.
+	deletedIDs []string
 }
 
 // ReadClusterState replays the history of a cluster. It fails if any record is unusable.
@@ -221,7 +224,7 @@ func (s *ClusterState) applyEvents(events []Event) {
 		case EventSnapshot:
 			s.Snapshots = append(s.Snapshots, event)
 		case EventDeletion:
-			isDeleted[event.Snapshot.ID] = true
+			isDeleted[event.Snapshot.ID], s.deletedIDs = true, append(s.deletedIDs, event.Snapshot.ID)
 		case EventHold, EventRelease:
 			s.Holds = slices.DeleteFunc(s.Holds, func(hold Event) bool { return hold.Snapshot.ID == event.Snapshot.ID && hold.Reason == event.Reason })
 			if event.Kind == EventHold {

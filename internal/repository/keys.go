@@ -57,6 +57,31 @@ func (f KeyFiles) Load() (Options, error) {
 	return options, nil
 }
 
+// reloadIdentities returns the current contents of IdentityFiles. It returns Identities while one of them
+// is unusable, or is a pipe, which can be read only once.
+func (o Options) reloadIdentities() []age.Identity {
+	for _, path := range o.IdentityFiles {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			return o.Identities
+		}
+	}
+	if loaded, err := (KeyFiles{IdentityFiles: o.IdentityFiles}).Load(); err == nil && len(loaded.Identities) > 0 {
+		return loaded.Identities
+	}
+	return o.Identities
+}
+
+// ListRecipients returns the public keys of the identities that a newly opened client would have.
+func (o Options) ListRecipients() (recipients []string) {
+	for _, identity := range o.reloadIdentities() {
+		// Packs are encrypted only for this kind of key.
+		if identity, isX25519 := identity.(*age.X25519Identity); isX25519 {
+			recipients = append(recipients, identity.Recipient().String())
+		}
+	}
+	return recipients
+}
+
 // readKeyFile returns the text of a file without a byte-order mark and without spaces around lines.
 func readKeyFile(path string) (string, error) {
 	data, err := os.ReadFile(path)

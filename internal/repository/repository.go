@@ -62,6 +62,8 @@ func IsDamage(err error) bool {
 type Options struct {
 	// Identities decrypt packs.
 	Identities []age.Identity
+	// IdentityFiles, if set, are the sources of Identities. Open reads them again.
+	IdentityFiles []string
 	// SigningKey, if set, signs every envelope.
 	SigningKey ed25519.PrivateKey
 	// PublicKeys, if not empty, makes reading a record fail unless one of these keys signed it.
@@ -116,6 +118,7 @@ func Open(ctx context.Context, location string, options Options) (*Repository, e
 	if err != nil {
 		return nil, err
 	}
+	options.Identities = options.reloadIdentities()
 	opened := New(store, options)
 	opened.hasReserve = !driver.IsS3(location)
 	return opened, nil

@@ -147,6 +147,11 @@ func (c *RetiredCluster) DeleteCuts(ctx context.Context, ids []string, deletesPo
 	if err := c.publish(ctx, change); err != nil {
 		return 0, err
 	}
+	for _, id := range c.deletedIDs { // Collect keeps the objects of one whose deletion record it cannot verify.
+		if isFormat1ID(id) && !slices.Contains(ids, id) {
+			deleted = append(deleted, Link{ID: id})
+		}
+	}
 	return NewCollector(c.repository).Collect(ctx, Collection{Head: c.Head, Retained: slices.Collect(maps.Values(retained)), Deleted: deleted})
 }
 
@@ -159,7 +164,9 @@ func (c *RetiredCluster) addUnrecordedSnapshots(ctx context.Context, retained ma
 	}
 	return c.repository.ListObjects(driver.WithVersionListing(ctx), c.ID+"-", func(object Object) error {
 		id := object.SnapshotID
-		if _, isRetained := retained[id]; isRetained || object.Name != ShardTableName || id != FormatID(c.ID, getAttemptNumber(id)) {
+		_, isRetained := retained[id]
+		isFormat1Table := object.Name == ShardTableName && isFormat1ID(id)
+		if isRetained || !isFormat1Table || slices.Contains(c.deletedIDs, id) {
 			return nil
 		}
 		if isDeleted, err := c.repository.IsDeleted(ctx, id); isDeleted || err != nil {
@@ -174,6 +181,9 @@ func (c *RetiredCluster) addUnrecordedSnapshots(ctx context.Context, retained ma
 }
 
 func (c *RetiredCluster) checkDeleted(ctx context.Context, id string) error {
+	if slices.Contains(c.deletedIDs, id) {
+		return nil
+	}
 	if checkOwnID(c.ID, id) == nil {
 		if _, isDeleted, err := newMarkerStore(c.repository).readDeletion(ctx, id, false); isDeleted || err != nil {
 			return err
@@ -202,6 +212,9 @@ func (c *RetiredCluster) listRetained(ctx context.Context) (map[string]Link, err
 		if entry.kind == deletionKind && entry.err == nil && (entry.isSigned || !needsSignature) {
 			delete(retained, entry.link.ID)
 		}
+	}
+	for _, id := range c.deletedIDs { // Its deletion record may have the signature of a former key.
+		delete(retained, id)
 	}
 	for _, event := range c.Snapshots {
 		retained[event.Snapshot.ID] = event.Snapshot

@@ -57,6 +57,8 @@ type Change struct {
 	AbandonedUploads []string
 	// ReinstatedCuts may repeat those of earlier statements.
 	ReinstatedCuts ReinstatedCuts
+	// Verification, unless zero, replaces that of the previous statement.
+	Verification Verification
 
 	isRetired bool
 	// dropsCuts expires all recovery points, and the newest cut, on which nothing will build.
@@ -134,7 +136,7 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 		ClusterID: w.clusterID, Number: previous.Number + 1, PreviousHash: previous.GetHash(), Time: change.Time.UTC(), Nonce: rand.Text(),
 		IsRetired: change.isRetired, Events: slices.Clone(change.Events), AbandonedUploads: change.AbandonedUploads,
 		Manifest: previous.Manifest, NewestSnapshot: previous.NewestSnapshot, Runs: slices.Clone(previous.Runs), History: previous.History,
-		ReinstatedCuts: previous.ReinstatedCuts,
+		ReinstatedCuts: previous.ReinstatedCuts, Verification: cmp.Or(change.Verification, previous.Verification),
 	}
 	next.reinstateCuts(change.ReinstatedCuts)
 	next.OldestNumber = min(max(1, previous.OldestNumber, change.OldestNumber), next.Number)

@@ -41,6 +41,8 @@ type Statement struct {
 	// DamagedPoints has the periods of the last EventPointDamage that have not expired.
 	DamagedPoints  []Gap          `json:"damaged_points,omitempty"`
 	ReinstatedCuts ReinstatedCuts `json:"reinstated_cuts,omitempty"`
+	// Verification needs base.FeatureCutTimes.
+	Verification Verification `json:"verification,omitzero"`
 	// History is the newest history record. If the statement has Events, that record holds them, and
 	// PreviousHistoryHash is the hash of the record before it.
 	History             HistoryLink `json:"history,omitzero"`

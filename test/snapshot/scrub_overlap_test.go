@@ -1,7 +1,6 @@
 package snapshot_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -95,7 +93,7 @@ func (c testCluster) findExclusivePack(cuts []repository.Manifest, excludedCuts 
 	return ""
 }
 
-func TestKnownIssueScrubListsASnapshotThatWasDamagedAgainDuringItsPass(t *testing.T) {
+func TestScrubDoesNotListASnapshotThatWasDamagedAgainDuringItsPass(t *testing.T) {
 	t.Parallel()
 	const pointName = "snapshot.scrub.initial_cut_checked"
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
@@ -116,10 +114,26 @@ func TestKnownIssueScrubListsASnapshotThatWasDamagedAgainDuringItsPass(t *testin
 	c.flipByte(path)
 	c.expectCommandError(1, "damaged", "snapshot", "scrub")
 	c.SetFaultPoints(node)
-	var violation error
-	if <-ended == nil {
-		c.expectListed(id)
-		violation = fmt.Errorf("the first scrub lists snapshot %s again, expected the damage that the second found to stay recorded", id)
+	if err := <-ended; err == nil {
+		t.Errorf("the first scrub has succeeded, expected it to report the damage of %s that the second found", id)
 	}
-	testkit.ExpectFailure(t, violation)
+	c.expectListed()
+}
+
+func TestScrubDoesNotListPointsThatWereDamagedAgainDuringItsPass(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+	c.writeKeys(0, 200, "value")
+	c.waitForPoint()
+	path := c.findExclusivePack(c.listPoints())
+	data, err := os.ReadFile(path)
+	c.Must(err)
+	c.flipByte(path)
+	c.expectCommandError(1, "damaged", "snapshot", "scrub")
+	c.Must(os.WriteFile(path, data, 0o600))
+	c.runOverlappingScrubs("snapshot.scrub.points_checked", path, func(isDamaged bool) {
+		if periods := c.getSnapshotStatus().DamagedPoints; isDamaged != (len(periods) > 0) {
+			t.Errorf("damaged periods = %v, expected some: %t", periods, isDamaged)
+		}
+	})
 }

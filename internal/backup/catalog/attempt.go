@@ -278,6 +278,9 @@ func (r *attemptRunner) describeCut(shards []repository.Shard, isReplaced, hasCh
 			cut.Manifest.Kind, cut.Manifest.IsReplaced = repository.KindSafety, true
 		case request.IsScheduled:
 			cut.Manifest.Kind = repository.KindScheduled
+			if r.cluster.Version.Supports(base.FeatureCutTimes) {
+				cut.Manifest.ScheduledTime = request.ScheduledTime
+			}
 		case cut.Manifest.Kind == repository.KindPoint:
 			cut.Manifest.Kind, cut.User = repository.KindManual, request.User
 		}

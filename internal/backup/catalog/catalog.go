@@ -128,9 +128,15 @@ type Snapshot struct {
 	// IsReplaced marks a safety snapshot, or another cut of data that a restore was replacing.
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// IsLegacy marks a snapshot that version 0.1 took.
-	IsLegacy  bool `json:"is_legacy,omitempty"`
+	IsLegacy bool `json:"is_legacy,omitempty"`
+	// IsDamaged keeps a snapshot from being the latest, and exempts it from retention. See also HasLostData.
 	IsDamaged bool `json:"is_damaged,omitempty"`
+	// IsUntrusted means that IsDamaged is set only because no trusted key has signed the manifest of a legacy snapshot.
+	IsUntrusted bool `json:"is_untrusted,omitempty"`
 }
+
+// HasLostData reports whether the snapshot needs an object that is lost or corrupt.
+func (s Snapshot) HasLostData() bool { return s.IsDamaged && !s.IsUntrusted }
 
 // Deletion is the decision to delete a snapshot.
 type Deletion struct {
@@ -176,6 +182,9 @@ type ScrubState struct {
 	IsBeforeFirstPass bool `json:"is_before_first_pass,omitempty"`
 	// CheckedNumber is the last snapshot that the current pass has checked. It is 0 between passes.
 	CheckedNumber uint64 `json:"checked_number,omitempty"`
+	// Running describes the pass of CheckedNumber, and Finished the last whole one.
+	Running  repository.Verification `json:"running,omitzero"`
+	Finished repository.Verification `json:"finished,omitzero"`
 }
 
 // Attempt records one run of the barrier and its export. Times are by the coordinator's clock.

@@ -177,11 +177,11 @@ func (m *Manager) recordHold(event repository.Event, hold Hold) {
 // SetDamage records why a snapshot cannot be read, or with an empty reason, that it can be again.
 func (m *Manager) SetDamage(now Clock, id, reason string) []Action {
 	c, index, isDamaged := &m.catalog, m.catalog.findSnapshotIndex(id), reason != ""
-	if index < 0 || c.Snapshots[index].IsDamaged == isDamaged {
+	if index < 0 || c.Snapshots[index].IsDamaged == isDamaged && !c.Snapshots[index].IsUntrusted {
 		return nil
 	}
 	m.now, c.Snapshots = now, slices.Clone(c.Snapshots)
-	c.Snapshots[index].IsDamaged = isDamaged
+	c.Snapshots[index].IsDamaged, c.Snapshots[index].IsUntrusted = isDamaged, false
 	event := repository.Event{Kind: repository.EventRepair, Snapshot: c.Snapshots[index].Link, CutTime: c.Snapshots[index].CutTime, Reason: reason}
 	outcome := Attempt{State: StateComplete}
 	if isDamaged {

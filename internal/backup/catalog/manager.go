@@ -37,6 +37,7 @@ type Clock struct {
 // Cluster is the coordinator's view of the cluster at one time. Its first four fields are those of
 // barrier.Plan.
 type Cluster struct {
+	Version      base.ClusterVersion
 	Generation   base.Generation
 	ShardCount   int
 	Candidates   []base.NodeID

@@ -32,6 +32,8 @@ type Statement struct {
 	OldestNumber uint64 `json:"oldest_number,omitempty"`
 	// ReinstatedNumber is the last number of the statement's Header.ReinstatedCuts.
 	ReinstatedNumber uint64 `json:"reinstated_number,omitempty"`
+	// VerificationTime is the StartTime of the statement's ScrubState.Finished.
+	VerificationTime time.Time `json:"verification_time,omitzero"`
 }
 
 // Decision is a statement that will be published, with what takes effect when it is. It is read-only.
@@ -84,8 +86,10 @@ func (m *Manager) GetRepositoryError() error { return m.statementError }
 func (h *Header) IsPublished() bool { return h.Decision == nil && !h.needsStatement() }
 
 func (h *Header) needsStatement() bool {
-	return h.Head.Number == 0 || len(h.Events)+len(h.AbandonedUploads) > 0 || h.Window.OldestNumber > h.Head.OldestNumber ||
-		h.ReinstatedCuts.GetLastNumber() > h.Head.ReinstatedNumber
+	hasPendingEntries := len(h.Events)+len(h.AbandonedUploads) > 0
+	hasChangedWindow := h.Window.OldestNumber > h.Head.OldestNumber || h.ReinstatedCuts.GetLastNumber() > h.Head.ReinstatedNumber
+	hasNewVerification := !h.Scrub.Finished.StartTime.Equal(h.Head.VerificationTime)
+	return h.Head.Number == 0 || hasPendingEntries || hasChangedWindow || hasNewVerification
 }
 
 // appendBounded drops the oldest elements beyond maxLength.
@@ -136,7 +140,7 @@ func (p *publisher) advanceSequence() {
 
 func (p *publisher) startStaging() {
 	c := &p.catalog
-	change := repository.Change{Time: p.now.Wall, OldestNumber: c.Window.OldestNumber, ReinstatedCuts: c.ReinstatedCuts,
+	change := repository.Change{Time: p.now.Wall, OldestNumber: c.Window.OldestNumber, ReinstatedCuts: c.ReinstatedCuts, Verification: c.Scrub.Finished,
 		Events:           slices.Clone(c.Events[:min(len(c.Events), maxStatementEventCount)]),
 		AbandonedUploads: slices.Clone(c.AbandonedUploads[:min(len(c.AbandonedUploads), maxStatementUploadCount)])}
 	if len(change.Events) < len(c.Events) {
@@ -204,7 +208,7 @@ func (p *publisher) failStaging(err error) {
 func (p *publisher) decide(result StageResult) {
 	c, change := &p.catalog, p.staging.Change
 	c.Settings.addUsedSigningKey(result.SigningKey)
-	decision := &Decision{Statement: Statement{c.Head.Number + 1, result.Encoded, result.Cut, change.OldestNumber, change.ReinstatedCuts.GetLastNumber()},
+	decision := &Decision{Statement: Statement{c.Head.Number + 1, result.Encoded, result.Cut, change.OldestNumber, change.ReinstatedCuts.GetLastNumber(), change.Verification.StartTime},
 		ClusterEvents: selectClusterEvents(change.Events), AbandonedUploads: change.AbandonedUploads}
 	for _, event := range change.Events {
 		if event.Kind == repository.EventDeletion {

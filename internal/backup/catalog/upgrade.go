@@ -50,3 +50,19 @@ func (m *Manager) OnLegacySnapshotsListed(now Clock, snapshots []Snapshot, err e
 	m.markChanged()
 	return m.advance()
 }
+
+// MarkUntrusted records a snapshot of version 0.1 that has no known damage and no authentic manifest yet. It adds one
+// that the catalog lacks. isMarkedFailed means that the repository has a failure record of it, which this revokes.
+func (m *Manager) MarkUntrusted(now Clock, id string, isMarkedFailed bool) []Action {
+	c := &m.catalog
+	series, number, _ := repository.ParseID(id)
+	if known, _ := c.FindSnapshot(id); series != c.Series || c.IsBeingDeleted(id) || known.Hash != (repository.Hash{}) {
+		return nil
+	}
+	m.now, c.Snapshots = now, slices.DeleteFunc(slices.Clone(c.Snapshots), func(snapshot Snapshot) bool { return snapshot.ID == id })
+	m.insertSnapshot(Snapshot{Link: repository.Link{ID: id}, Number: number, IsLegacy: true, IsDamaged: true, IsUntrusted: true})
+	if isMarkedFailed {
+		m.addEvent(repository.Event{Kind: repository.EventRepair, Snapshot: repository.Link{ID: id}})
+	}
+	return m.advance()
+}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"filippo.io/age"
-
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -47,7 +45,7 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 	}
 	snapshot, err := contents.OpenManifest(ctx, source, manifest)
 	if err == nil && len(manifest.Recipients) == 0 && len(keys.Identities) > 0 {
-		manifest.Recipients, err = deriveRecipients(ctx, snapshot, keys.Identities)
+		manifest.Recipients, err = deriveRecipients(ctx, snapshot, keys.ListRecipients())
 	}
 	if err != nil {
 		return manifest, err
@@ -58,18 +56,12 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 
 // deriveRecipients returns the public keys of identities if snapshot is encrypted. A manifest of release
 // 0.1 does not list its recipients.
-func deriveRecipients(ctx context.Context, snapshot *contents.Snapshot, identities []age.Identity) (recipients []string, err error) {
+func deriveRecipients(ctx context.Context, snapshot *contents.Snapshot, recipients []string) ([]string, error) {
 	isEncrypted := false
-	err = snapshot.VisitShards(ctx, func(shard repository.Shard) error {
+	err := snapshot.VisitShards(ctx, func(shard repository.Shard) error {
 		isEncrypted = isEncrypted || slices.ContainsFunc(shard.Pieces, func(piece repository.Piece) bool { return piece.Pack.KeyID != "" })
 		return nil
 	})
-	for _, identity := range identities {
-		// Packs are encrypted only for this kind of key.
-		if identity, isX25519 := identity.(*age.X25519Identity); isX25519 {
-			recipients = append(recipients, identity.Recipient().String())
-		}
-	}
 	if !isEncrypted {
 		return nil, err
 	}

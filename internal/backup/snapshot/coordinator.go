@@ -56,10 +56,9 @@ type coordinator struct {
 	stored catalog.Catalog
 	// isPresenceCheckSlow is set if listing the packs of a cut exceeds maxPresenceCheckDuration.
 	isPresenceCheckSlow atomic.Bool
-	// pointDamageCount is how often a scrub has recorded further recovery points as damaged.
-	pointDamageCount atomic.Uint64
-	// pointDamageMutex serializes the changes of the damaged periods, because each replaces the whole list.
-	pointDamageMutex sync.Mutex
+	damageTimes         damageTimes
+	// nodesWithoutIdentity is that of Status. It needs mutex.
+	nodesWithoutIdentity []base.NodeID
 }
 
 func (s *Service) runCoordinator(ctx context.Context, system *cluster.Coordinator) {
@@ -102,6 +101,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	go c.scrubSuspectedPaths()
 	go c.watchRepositoryAccess()
+	go c.watchIdentities()
 	c.runScrubSchedule()
 }
 
@@ -123,7 +123,7 @@ func (c *coordinator) readWallTime() time.Time {
 func (c *coordinator) describeCluster() catalog.Cluster {
 	isCopyMarked := c.config.IsCopyMarked() // It is cleared after the topology has changed.
 	topology := c.system.GetTopology()
-	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
+	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	description.IsNetworkOverloaded = c.system.IsNetworkOverloaded()
@@ -352,7 +352,7 @@ func (c *coordinator) waitForOutcome(ctx context.Context, requestID string) (out
 
 func (c *coordinator) getStatus() Status {
 	c.mutex.Lock()
-	now := c.readClock()
+	now, nodesWithoutIdentity := c.readClock(), c.nodesWithoutIdentity
 	stored, attempts, catchUp, pointFailure := c.manager.GetCatalog(), c.manager.ListAttempts(now), c.manager.GetCatchUp(now), c.manager.GetPointFailure()
 	c.mutex.Unlock()
 	latest, _ := stored.FindLatest()
@@ -362,7 +362,7 @@ func (c *coordinator) getStatus() Status {
 		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), DamagedPoints: window.Damaged,
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
 		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
-		CatchUp: catchUp, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
+		CatchUp: catchUp, NodesWithoutIdentity: nodesWithoutIdentity, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
 	if !stored.Scrub.IsBeforeFirstPass {
 		status.LastScrubTime = stored.Scrub.FinishTime
 	}

@@ -136,7 +136,7 @@ func (c *coordinator) planDeletion(ctx context.Context, stored *catalog.Catalog,
 
 func listDamagedIDs(stored *catalog.Catalog, deletedIDs []string) (ids []string) {
 	for _, snapshot := range stored.Snapshots {
-		if snapshot.IsDamaged && !slices.Contains(deletedIDs, snapshot.ID) {
+		if snapshot.HasLostData() && !slices.Contains(deletedIDs, snapshot.ID) {
 			ids = append(ids, snapshot.ID)
 		}
 	}

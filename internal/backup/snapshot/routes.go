@@ -8,6 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -145,6 +146,8 @@ type Status struct {
 	CatchUp    *catalog.CatchUp `json:"catch_up,omitempty"`
 	// IsDeletionDenied means that nothing expires, because the repository permits no deletion.
 	IsDeletionDenied bool `json:"is_deletion_denied"`
+	// NodesWithoutIdentity lists the nodes that have identities, but none that decrypts the newest cut.
+	NodesWithoutIdentity []base.NodeID `json:"nodes_without_identity,omitempty"`
 	// Series starts the ids of new snapshots. ForkTime is when the cluster left another to a copy of itself.
 	Series   string    `json:"series"`
 	ForkTime time.Time `json:"fork_time,omitzero"`
@@ -224,6 +227,8 @@ type ScrubReport struct {
 	// DamagedIDs and AllDamagedPoints also have what was known before this pass, and is still damaged.
 	DamagedIDs       []string         `json:"damaged_ids,omitempty"`
 	AllDamagedPoints []repository.Gap `json:"all_damaged_points,omitempty"`
+	// UntrustedIDs lists the snapshots of release 0.1 whose manifests or deletion records no trusted key has signed.
+	UntrustedIDs []string `json:"untrusted_ids,omitempty"`
 	// Damage describes the first damaged object.
 	Damage string `json:"damage,omitempty"`
 }

@@ -38,7 +38,7 @@ func (c *coordinator) runScrubSchedule() {
 		case stored.Scrub.FinishTime.IsZero():
 			c.recordScrub(catalog.ScrubState{FinishTime: c.readClock().Wall, IsBeforeFirstPass: true}) // The first pass is one interval after the first cut.
 		case stored.Scrub.CheckedNumber != 0 || c.readClock().Wall.Sub(stored.Scrub.FinishTime).Abs() >= time.Duration(interval):
-			_, err = c.scrub(c.ctx, scrubScope{isFull: true, checkedNumber: stored.Scrub.CheckedNumber})
+			_, err = c.scrub(c.ctx, scrubScope{isFull: true, checkedNumber: stored.Scrub.CheckedNumber, verification: stored.Scrub.Running})
 		case startTime.After(recheckTime) && len(listDamagedIDs(&stored, nil)) > 0:
 			_, err = c.scrub(c.ctx, scrubScope{isRecheck: true})
 			recheckTime = time.Now().Add(min(presenceCheckDivisor*time.Since(startTime), maxRecheckInterval))
@@ -88,6 +88,8 @@ type scrubScope struct {
 	// isFull includes the recovery points, and records the progress. It skips the snapshots up to checkedNumber.
 	isFull        bool
 	checkedNumber uint64
+	// verification describes the start of a full pass, which an earlier coordinator made if checkedNumber is set.
+	verification repository.Verification
 	// isRecheck selects only the damaged snapshots.
 	isRecheck bool
 	// suspectedPaths, unless nil, selects the packs to read. It is sorted. All manifests and tables are checked.
@@ -115,10 +117,7 @@ type scrubber struct {
 	previousKeys, initialKeys map[base.ShardID][]pieceKey
 	// isChecked has the ids of the snapshots of this pass. A hold can add one with a lower number at any time.
 	isChecked map[string]bool
-	// wasDamaged and initialPointDamageCount date from the start of the pass. It may have read an object before
-	// damage that another pass has recorded since, so it must not undo that record.
-	wasDamaged              map[string]bool
-	initialPointDamageCount uint64
+	startTime time.Time
 	// knownDamage describes an object of a snapshot that was already FAILED.
 	knownDamage string
 	report      ScrubReport
@@ -127,9 +126,9 @@ type scrubber struct {
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
 	header := c.getHeader()
 	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
-		previousKeys: map[base.ShardID][]pieceKey{}, wasDamaged: map[string]bool{}, initialPointDamageCount: c.pointDamageCount.Load(), report: ScrubReport{FailedIDs: []string{}}}
+		previousKeys: map[base.ShardID][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
 	for _, snapshot := range c.getCatalog().Snapshots {
-		s.isChecked[snapshot.ID], s.wasDamaged[snapshot.ID] = snapshot.Number <= scope.checkedNumber, snapshot.IsDamaged
+		s.isChecked[snapshot.ID] = snapshot.Number <= scope.checkedNumber
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -138,6 +137,11 @@ func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport,
 	s.report.DamagedIDs, s.report.Damage = listDamagedIDs(new(c.getCatalog()), nil), cmp.Or(s.report.Damage, s.knownDamage)
 	if len(s.report.DamagedIDs)+len(s.report.AllDamagedPoints) > 0 {
 		s.report.Damage = cmp.Or(s.report.Damage, "another scrub has found the damage")
+	}
+	for _, snapshot := range c.getCatalog().Snapshots {
+		if snapshot.IsUntrusted {
+			s.report.UntrustedIDs = append(s.report.UntrustedIDs, snapshot.ID)
+		}
 	}
 	return s.report, err
 }
@@ -151,9 +155,16 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 		// Readers of the repository see a cut before the catalog lists it.
 		s.waitForPublicationWithTimeout(ctx, catalog.CommitTimeout)
 	}
+	if s.isFull && s.checkedNumber == 0 && s.system.GetTopology().ClusterVersion.Supports(base.FeatureCutTimes) {
+		_, cutNumber, _ := repository.ParseID(s.getHeader().Head.Cut.ID) // It is 0 without a cut.
+		s.verification = repository.Verification{StartTime: s.readClock().Wall.UTC(), CutNumber: cutNumber}
+		for _, snapshot := range s.getCatalog().Snapshots { // No statement has those of release 0.1.
+			s.verification.CutNumber = max(s.verification.CutNumber, snapshot.Number)
+		}
+	}
 	// A snapshot that was decided before the newest cut was checked can share its damage, and so can a point that
 	// was held before its period was reported.
-	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints, s.checkSnapshots}
+	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.addForgottenSnapshots, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints, s.checkSnapshots}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -163,7 +174,7 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 		s.waitForPublication(ctx)
 		return nil
 	}
-	s.recordScrub(catalog.ScrubState{FinishTime: s.readClock().Wall})
+	s.recordScrub(catalog.ScrubState{FinishTime: s.readClock().Wall, Finished: s.verification})
 	s.waitForPublicationWithTimeout(ctx, catalog.CommitTimeout) // `shard recover` reads the result from the repository.
 	return nil
 }
@@ -204,7 +215,7 @@ func (s *scrubber) checkSnapshots(ctx context.Context) error {
 		if s.isFull && time.Since(recordTime) > scrubCheckInterval {
 			recordTime = time.Now()
 			state := s.getHeader().Scrub
-			state.CheckedNumber = s.checkedNumber
+			state.CheckedNumber, state.Running = s.checkedNumber, s.verification
 			s.recordScrub(state)
 		}
 	}
@@ -215,22 +226,37 @@ func (s *scrubber) checkSnapshots(ctx context.Context) error {
 func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot) error {
 	knownDamageCount := len(s.checker.damages)
 	var manifest repository.Manifest
+	var isUntrusted bool
 	damage, err := s.checkCut(ctx, func() (_ repository.Manifest, err error) {
-		manifest, err = s.readManifest(ctx, snapshot.Link)
+		manifest, isUntrusted, err = s.readManifest(ctx, snapshot.Link)
 		return manifest, err
 	})
 	if err == nil && len(s.checker.damages) > knownDamageCount {
 		err = s.resetDamagedChains(ctx)
 	}
-	if snapshot.IsDamaged {
-		s.knownDamage = cmp.Or(s.knownDamage, damage)
-	}
-	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && (s.suspectedPaths != nil || !s.wasDamaged[snapshot.ID]) {
+	if err != nil {
 		return err
 	}
-	if damage != "" {
-		damage = "the scrub found damage: " + damage
+	s.damageTimes.mutex.Lock()
+	defer s.damageTimes.mutex.Unlock()
+	// A pass over suspected packs has not read the others.
+	mayRelist := s.damageTimes.recordFinding(snapshot.ID, s.startTime, damage != "") && s.suspectedPaths == nil
+	switch current, isListed := new(s.getCatalog()).FindSnapshot(snapshot.ID); {
+	case !isListed: // It was deleted during the pass.
+	case damage != "" && current.HasLostData():
+		s.knownDamage = cmp.Or(s.knownDamage, damage)
+	case damage != "":
+		return s.recordVerdict(ctx, snapshot, manifest, "the scrub found damage: "+damage)
+	case isUntrusted && mayRelist && current.HasLostData():
+		return s.markUntrusted(ctx, snapshot.ID)
+	case !isUntrusted && mayRelist && current.IsDamaged:
+		return s.recordVerdict(ctx, snapshot, manifest, "")
 	}
+	return nil
+}
+
+// recordVerdict marks a snapshot FAILED, or if damage is empty, COMPLETE with its authentic manifest.
+func (s *scrubber) recordVerdict(ctx context.Context, snapshot catalog.Snapshot, manifest repository.Manifest, damage string) error {
 	if _, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
 		if damage == "" {
 			return s.manager.RepairSnapshot(now, manifest), nil
@@ -239,12 +265,10 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	}); err != nil {
 		return err
 	}
-	switch _, isListed := new(s.getCatalog()).FindSnapshot(snapshot.ID); {
-	case !isListed: // It was deleted during the pass.
-	case damage == "":
+	if damage == "" {
 		s.config.Logger.Info("a damaged snapshot is intact and COMPLETE again", "snapshot", snapshot.ID)
 		s.report.RepairedIDs = append(s.report.RepairedIDs, snapshot.ID)
-	default:
+	} else {
 		s.config.Logger.Error("a COMPLETE snapshot is damaged and is now FAILED", "snapshot", snapshot.ID, "error", damage)
 		damagedSnapshots.Inc()
 		s.report.FailedIDs, s.report.Damage = append(s.report.FailedIDs, snapshot.ID), cmp.Or(s.report.Damage, damage)
@@ -252,28 +276,21 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	return nil
 }
 
-// readManifest checks the manifest of a snapshot against link, or its signature if link has no hash.
-func (s *scrubber) readManifest(ctx context.Context, link repository.Link) (manifest repository.Manifest, err error) {
+// readManifest checks the manifest of a snapshot against link, or as readLegacyManifest does if link has no hash.
+func (s *scrubber) readManifest(ctx context.Context, link repository.Link) (manifest repository.Manifest, isUntrusted bool, err error) {
+	if link.Hash == (repository.Hash{}) {
+		return s.readLegacyManifest(ctx, link.ID)
+	}
 	for _, event := range listUnpublishedEvents(new(s.getHeader())) {
 		if event.Point != nil && event.Snapshot == link {
-			return *event.Point, nil
+			return *event.Point, false, nil
 		}
 	}
-	store, hasHash := s.store, link.Hash != (repository.Hash{})
-	if !hasHash {
-		store, err = s.openVerifiedRepository(ctx, s.target.Repository)
-		if err != nil {
-			return manifest, err
-		}
-		defer func() { _ = store.Close() }()
-	}
-	manifest, err = store.ReadFailedManifest(ctx, link.ID)
-	if errors.Is(err, repository.ErrBadSignature) {
-		err = fmt.Errorf("no trusted key has signed the manifest of snapshot %s; if a former key did, start the nodes with that as --public-key: %w", link.ID, base.ErrCorrupt)
-	} else if err == nil && hasHash && manifest.GetLink() != link {
+	manifest, err = s.store.ReadFailedManifest(ctx, link.ID)
+	if err == nil && manifest.GetLink() != link {
 		err = fmt.Errorf("the manifest of snapshot %s has been replaced: %w", link.ID, base.ErrCorrupt)
 	}
-	return manifest, err
+	return manifest, false, err
 }
 
 // visitShards visits the chains of a cut. It returns the error as damage if it proves loss twice.

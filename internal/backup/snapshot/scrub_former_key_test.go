@@ -9,17 +9,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// readUnsignedManifest removes the signature of one manifest of the fixture of release 0.1, and returns the scrub's error for it.
+// readUnsignedManifest removes the signature of one manifest of the fixture of release 0.1, and reads it as the scrub does.
 // The newest manifest has the number 4, and links to 3.
-func readUnsignedManifest(t *testing.T, number uint64) error {
+func readUnsignedManifest(t *testing.T, number uint64) (_ repository.Manifest, isUntrusted bool, _ error) {
 	const series, fixtureDirectory = "jrl3cisb2qun", "../../../test/formats/testdata/0.1.0/"
 	directory, id := t.TempDir(), repository.FormatID(series, number)
 	copyErr := os.CopyFS(directory, os.DirFS(fixtureDirectory+"repository"))
@@ -38,20 +36,19 @@ func readUnsignedManifest(t *testing.T, number uint64) error {
 	block, _ := pem.Decode(key)
 	c.config.Keys.PublicKeys = []ed25519.PublicKey{block.Bytes[len(block.Bytes)-ed25519.PublicKeySize:]}
 	s := &scrubber{coordinator: c, target: catalog.Target{Repository: directory, Series: series}}
-	_, err := s.readManifest(t.Context(), repository.Link{ID: id})
-	return err
-}
-
-func TestScrubNamesAnUntrustedSignature(t *testing.T) {
-	if err := readUnsignedManifest(t, 4); !repository.IsDamage(err) || !strings.Contains(err.Error(), "--public-key") {
-		t.Errorf("error = %v, expected damage that names --public-key", err)
-	}
-}
-
-func TestKnownIssueScrubRejectsAManifestFromBeforeSigningInRelease01(t *testing.T) {
-	err := readUnsignedManifest(t, 3)
-	if err != nil && !repository.IsDamage(err) {
+	var err error
+	s.store, err = repository.Open(t.Context(), directory, repository.Options{})
+	if err != nil {
 		t.Fatal(err)
 	}
-	testkit.ExpectFailure(t, err)
+	return s.readManifest(t.Context(), repository.Link{ID: id})
+}
+
+// The hash in a signed successor gives no trust either, because a deletion record repeats hashes that nothing has checked.
+func TestUnsignedManifestOfRelease01IsUntrustedAndNotDamaged(t *testing.T) {
+	for _, number := range []uint64{3, 4} {
+		if manifest, isUntrusted, err := readUnsignedManifest(t, number); err != nil || !isUntrusted || manifest.ID == "" {
+			t.Errorf("manifest %d has id %q, isUntrusted %t and error %v, expected a readable, untrusted one", number, manifest.ID, isUntrusted, err)
+		}
+	}
 }

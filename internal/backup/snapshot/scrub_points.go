@@ -77,8 +77,8 @@ func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Ga
 	if err := fault.Inject("snapshot.scrub.points_checked"); err != nil {
 		return err
 	}
-	s.pointDamageMutex.Lock()
-	defer s.pointDamageMutex.Unlock()
+	s.damageTimes.mutex.Lock()
+	defer s.damageTimes.mutex.Unlock()
 	// The events are read first, because they can be published at any time.
 	events := listUnpublishedEvents(new(s.getHeader()))
 	// The objects of points that expired during the pass look lost.
@@ -90,7 +90,8 @@ func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Ga
 			head.DamagedPoints = head.SelectUnexpired(event.Gaps)
 		}
 	}
-	if !s.isFull || s.pointDamageCount.Load() != s.initialPointDamageCount {
+	mayRevoke := s.damageTimes.recordFinding(allPointsKey, s.startTime, len(gaps) > 0)
+	if !s.isFull || !mayRevoke {
 		gaps = slices.Concat(head.DamagedPoints, slices.DeleteFunc(gaps, func(gap repository.Gap) bool { return slices.Contains(head.DamagedPoints, gap) }))
 	}
 	if len(gaps) == 0 {
@@ -99,9 +100,6 @@ func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Ga
 	s.report.AllDamagedPoints, s.report.Damage = gaps, cmp.Or(s.report.Damage, damage)
 	if err != nil || slices.Equal(gaps, head.DamagedPoints) {
 		return err
-	}
-	if len(head.SelectUnrecorded(gaps)) > 0 {
-		s.pointDamageCount.Add(1)
 	}
 	if len(gaps) > 0 {
 		s.config.Logger.Error("recovery points are damaged; see `stillpoint snapshot window`", "period_count", len(gaps), "error", damage)

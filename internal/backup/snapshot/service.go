@@ -98,6 +98,7 @@ func NewService(config Config) *Service {
 	handleMethod(s, pollMergeMethod, s.pollMerge)
 	handleMethod(s, floorsMethod, s.listChangeFloors)
 	handleMethod(s, scrubMethod, s.scrubPieces)
+	handleMethod(s, listRecipientsMethod, s.listRecipients)
 	handleMethod(s, probeMethod, s.answerProbe)
 	handleMethod(s, checkAccessMethod, s.checkAccess)
 	s.routines.Go(s.followChangeFloors)

@@ -71,6 +71,7 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 		if !repository.IsDamage(manifest.Err) && !errors.Is(manifest.Err, repository.ErrBadSignature) {
 			return nil, manifest.Err
 		}
+		add(catalog.Snapshot{Link: repository.Link{ID: manifest.ID}, IsDamaged: true, IsUntrusted: errors.Is(manifest.Err, repository.ErrBadSignature)})
 		damagedIDs = append(damagedIDs, manifest.ID)
 	}
 	// Recognizing a safety snapshot reads its tables, so only those that could be the latest are examined.
@@ -92,9 +93,20 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 		damagedIDs = append(damagedIDs, hold.ID)
 	}
 	missingIDs, err := store.FindMissingPredecessors(ctx, action.Series, append([]string{action.LatestID}, damagedIDs...))
+	if err != nil {
+		return nil, err
+	}
+	unverified, err := c.openRepository(ctx, action.Repository)
+	if err != nil {
+		return nil, err
+	}
 	for _, id := range slices.Concat(damagedIDs, missingIDs) {
-		add(catalog.Snapshot{Link: repository.Link{ID: id}, IsDamaged: true})
+		hasDeletionRecord, err := unverified.IsDeleted(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		add(catalog.Snapshot{Link: repository.Link{ID: id}, IsDamaged: true, IsUntrusted: hasDeletionRecord})
 	}
 	slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(a.Number, b.Number) })
-	return snapshots, err
+	return snapshots, nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 func TestUpgradeKeepsTheLatestSnapshotWithoutItsManifest(t *testing.T) {
@@ -19,7 +20,7 @@ func TestUpgradeKeepsTheLatestSnapshotWithoutItsManifest(t *testing.T) {
 	if err := os.Remove(filepath.Join(directory, "snapshots", absentID+".manifest")); err != nil {
 		t.Fatal(err)
 	}
-	c := &coordinator{Service: &Service{}, ctx: t.Context(), manager: catalog.NewManager(catalog.Config{}, catalog.Catalog{}, catalog.Clock{})}
+	c := &coordinator{Service: &Service{repositories: map[string]*repository.Repository{}}, ctx: t.Context(), manager: catalog.NewManager(catalog.Config{}, catalog.Catalog{}, catalog.Clock{})}
 	for latestID, isExpected := range map[string]bool{absentID: true, deletedID: false} {
 		snapshots, err := c.listLegacySnapshots(catalog.ListLegacySnapshots{Target: catalog.Target{Repository: directory, Series: series}, LatestID: latestID})
 		snapshot, isKept := (&catalog.Catalog{Snapshots: snapshots}).FindSnapshot(latestID)
@@ -42,7 +43,7 @@ func TestUpgradeKeepsAbsentSnapshotsThatNoManifestNames(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		c := &coordinator{Service: &Service{}, ctx: t.Context(), manager: catalog.NewManager(catalog.Config{}, catalog.Catalog{}, catalog.Clock{})}
+		c := &coordinator{Service: &Service{repositories: map[string]*repository.Repository{}}, ctx: t.Context(), manager: catalog.NewManager(catalog.Config{}, catalog.Catalog{}, catalog.Clock{})}
 		snapshots, err := c.listLegacySnapshots(catalog.ListLegacySnapshots{Target: catalog.Target{Repository: directory, Series: series}, LatestID: series + "-000004"})
 		if ids := listDamagedIDs(&catalog.Catalog{Snapshots: snapshots}, nil); err != nil || !slices.Equal(ids, absentIDs) {
 			t.Errorf("damaged ids = %v with error %v, expected %v", ids, err, absentIDs)

@@ -3,7 +3,6 @@ package reconcile
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -297,7 +296,7 @@ func (r *Reconciler) eraseQuarantine(current *topology.Topology, states []datadi
 		}
 		r.Routines.Go(func() {
 			r.Logger.Info("erasing quarantined state, because its shards are rebuilt", "path", state.Path)
-			if err := os.RemoveAll(state.Path); err != nil {
+			if err := r.Config.Directory.GetFileSystem().RemoveAll(state.Path); err != nil {
 				r.Logger.Warn("cannot erase quarantined state", "error", err)
 			}
 		})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"syscall"
 	"time"
 
@@ -130,6 +129,6 @@ func (r *Reconciler) deleteObsoleteSystemState(current *topology.Topology) {
 	shard := current.GetShard(topology.SystemShard)
 	status, _ := r.Host.GetStatus(base.SystemGroup)
 	if shard.RecoveredReplica != 0 && (hasSeveralVoters(shard) || hasIntactState(status) && status.Replica >= shard.RecoveredReplica) {
-		_ = os.Remove(r.Config.Directory.GetPath(savedSystemStateName)) // Each version of the topology repeats it.
+		_ = r.Config.Directory.GetFileSystem().Remove(r.Config.Directory.GetPath(savedSystemStateName)) // Each version of the topology repeats it.
 	}
 }

@@ -61,10 +61,11 @@ type Engine struct {
 	// reserveFileBytes belongs to growReserveFile.
 	reserveFileBytes int64
 
-	hasBackgroundError atomic.Bool
-	failedCompaction   atomic.Pointer[pebble.CompactionInfo]
-	sublevels          sublevelCache
-	blockSizer         pebbleutil.CompactionBlockSizer
+	hasBackgroundError  atomic.Bool
+	compactionScheduler pebbleutil.CompactionScheduler
+	failedCompaction    atomic.Pointer[pebble.CompactionInfo]
+	sublevels           sublevelCache
+	blockSizer          pebbleutil.CompactionBlockSizer
 
 	lastKeyspace   atomic.Uint32
 	lastStagedFile atomic.Uint64

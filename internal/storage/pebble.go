@@ -87,7 +87,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxFileBytes)
 	}
-	options.Experimental.CompactionScheduler = &pebbleutil.CompactionScheduler{}
+	options.Experimental.CompactionScheduler = &e.compactionScheduler
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, e.findFileBoundary(decodeKeyspace(startKey)).encodeKey(sectionRecords, nil), nil
 	}
@@ -105,7 +105,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	return options
 }
 
-// damagedFileRetryInterval paces Pebble's collector of table statistics, which retries a damaged file without a delay.
+// damagedFileRetryInterval paces Pebble's compactions and table statistics, which retry a damaged file without a delay.
 const damagedFileRetryInterval = 20 * time.Millisecond
 
 // isCompactionError reports whether err has ended a compaction. Pebble holds its mutex while it reports such an error.

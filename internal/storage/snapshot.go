@@ -97,6 +97,7 @@ func (e *Engine) refreshFileSets() {
 func (e *Engine) noteCompactionEnd(info pebble.CompactionInfo) {
 	if info.Err != nil {
 		e.failedCompaction.Store(&info)
+		e.compactionScheduler.DelayRetry(damagedFileRetryInterval)
 	}
 	e.blockSizer.CompactionEnd()
 	syncutil.Wake(e.fileSetWakeups)

@@ -2,6 +2,8 @@ package pebbleutil
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -9,8 +11,9 @@ import (
 // CompactionScheduler grants compactions up to Pebble's own concurrency limit. It is the default
 // scheduler without the 100 ms ticker, which costs an idle node 0.4% of a core. The zero value is ready.
 type CompactionScheduler struct {
-	database pebble.DBForCompaction
-	granters sync.WaitGroup
+	database   pebble.DBForCompaction
+	granters   sync.WaitGroup
+	delayNanos atomic.Int64
 
 	// mutex is never held during a call that takes Pebble's mutex.
 	mutex          sync.Mutex
@@ -69,8 +72,12 @@ func (s *CompactionScheduler) releaseGrant() {
 	s.runningCount--
 }
 
+// DelayRetry makes the compaction that is ending keep its grant for delay. Pebble repeats a failed compaction of L0 at once.
+func (s *CompactionScheduler) DelayRetry(delay time.Duration) { s.delayNanos.Store(int64(delay)) }
+
 // Done implements pebble.CompactionGrantHandle.
 func (s *CompactionScheduler) Done() {
+	time.Sleep(time.Duration(s.delayNanos.Swap(0)))
 	s.releaseGrant()
 	s.UpdateGetAllowedWithoutPermission()
 }

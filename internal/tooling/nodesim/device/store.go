@@ -28,7 +28,7 @@ type StoreFault struct {
 	// MaxDelay bounds a random delay of each request, and of each response.
 	MaxDelay time.Duration
 	// OnCommit, if set, runs after an object has been stored, and before its writer learns of that.
-	OnCommit func(host string)
+	OnCommit func(host, name string)
 }
 
 // Store is a repository's object store.
@@ -129,10 +129,7 @@ func (c storeDriver) Create(ctx context.Context, name string) (driver.Writer, er
 }
 
 func (c storeDriver) Replace(ctx context.Context, name string, data []byte) error {
-	return c.runRequest(ctx, func(objects map[string][]byte) error {
-		objects[c.root+name] = bytes.Clone(data)
-		return nil
-	})
+	return c.storeObject(ctx, c.root+name, data, true)
 }
 
 func (c storeDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
@@ -197,17 +194,19 @@ type objectWriter struct {
 
 func (*objectWriter) Abort() {}
 
-func (w *objectWriter) Commit() error {
-	err := w.client.runRequest(w.ctx, func(objects map[string][]byte) error {
-		if _, exists := objects[w.name]; exists {
-			return fmt.Errorf("%s: %w", w.name, driver.ErrExists)
+func (w *objectWriter) Commit() error { return w.client.storeObject(w.ctx, w.name, w.Bytes(), false) }
+
+func (c *StoreClient) storeObject(ctx context.Context, name string, data []byte, mayReplace bool) error {
+	err := c.runRequest(ctx, func(objects map[string][]byte) error {
+		if _, exists := objects[name]; exists && !mayReplace {
+			return fmt.Errorf("%s: %w", name, driver.ErrExists)
 		}
-		objects[w.name] = w.Bytes()
+		objects[name] = bytes.Clone(data)
 		return nil
 	})
-	for _, fault := range w.client.listFaults() {
+	for _, fault := range c.listFaults() {
 		if err == nil && fault.OnCommit != nil {
-			fault.OnCommit(w.client.host)
+			fault.OnCommit(c.host, name)
 		}
 	}
 	return err

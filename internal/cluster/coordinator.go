@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/incarnation"
 	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
@@ -14,6 +15,7 @@ import (
 type Coordinator struct {
 	*system.Coordinator
 	*health.Monitor
+	*incarnation.Claimant
 	*lease.Grantor
 	reform.Records
 	controller *membership.Controller
@@ -38,12 +40,17 @@ func (m *Member) beginTerm(term *system.Coordinator) error {
 	if err := m.guard.BeginTerm(term); err != nil {
 		return err
 	}
+	claimant, err := incarnation.NewClaimant(term, m.lease.IsSeparatedFrom)
+	if err != nil {
+		return err
+	}
 	monitor := m.reporter.BeginTerm(term)
-	c := &Coordinator{term, monitor, m.lease.BeginTerm(term), reform.Records{Coordinator: term}, membership.NewController(monitor)}
+	c := &Coordinator{term, monitor, claimant, m.lease.BeginTerm(term, claimant), reform.Records{Coordinator: term}, membership.NewController(monitor)}
 	m.coordinator.Store(c)
 	m.Logger.Info("became the coordinator", "term", term.GetTerm())
 	m.Routines.Go(c.controller.ManagePlacement)
 	m.Routines.Go(c.WatchSlowNodes)
+	go c.ClaimIncarnations()
 	go c.MaintainFence()
 	for _, task := range m.coordinatorTasks {
 		go task(term.Context(), c)

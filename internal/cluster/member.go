@@ -6,6 +6,7 @@
 //   - membership adds, drains and removes nodes, and moves replicas.
 //   - identity decides whether a node or the cluster is a copy, has moved, or is outdated.
 //   - reform re-forms groups that have lost their majority.
+//   - incarnation decides whether the cluster or a clone of it may change the repository.
 //   - lease stops nodes that have missed a restore or a recovery.
 //   - reconcile makes the local replicas match the topology.
 //
@@ -22,6 +23,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
+	"github.com/lirawell/stillpoint/internal/cluster/incarnation"
 	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/cluster/reconcile"
@@ -123,6 +125,7 @@ func (m *Member) Listen(peers *transport.Transport) {
 	m.guard.Listen(selectTermPart(m, func(c *Coordinator) *system.Coordinator { return c.Coordinator }))
 	health.Listen(peers, selectTermPart(m, func(c *Coordinator) *health.Monitor { return c.Monitor }))
 	m.reformer.Listen()
+	incarnation.Listen(m.Node)
 	membership.Listen(peers, selectTermPart(m, func(c *Coordinator) *membership.Controller { return c.controller }))
 	lease.Listen(peers, selectTermPart(m, func(c *Coordinator) *lease.Grantor { return c.Grantor }))
 }
@@ -150,6 +153,7 @@ func (m *Member) Start() {
 	m.reconciler.Start()
 	m.guard.Start()
 	m.lease.Start()
+	m.Routines.Go(func() { incarnation.FollowOwnership(m.Node) })
 	m.Routines.Go(m.prober.WatchLinks)
 	m.Routines.Go(m.prober.WatchReturnedLeaders)
 	m.Routines.Go(func() { m.RunCoordinatorTerms(m.beginTerm) })

@@ -80,6 +80,8 @@ type Header struct {
 	HasChainTerms bool `json:"has_chain_terms,omitempty"`
 	// ForkTime is when the cluster last found that a copy of itself had continued its sequence.
 	ForkTime time.Time `json:"fork_time,omitzero"`
+	// LossCount is that of the Ownership under which Series started.
+	LossCount int `json:"loss_count,omitempty"`
 	// Head is the statement that was published last, and Decision the next one, once it is decided.
 	Head     Statement `json:"head,omitzero"`
 	Decision *Decision `json:"decided_statement,omitempty"`

@@ -79,7 +79,7 @@ type Config struct {
 	Term uint64
 	// Seed determines the jitter of retries.
 	Seed uint64
-	// Target is that of a catalog that has none yet.
+	// Target is that of a catalog that has none yet. Without a repository, it replaces that of another cluster.
 	Target Target
 	// NewUploadID and NewSeries return ids that no copy of this cluster uses.
 	NewUploadID func(series string, number uint64) string
@@ -102,6 +102,8 @@ type Manager struct {
 	cleanup  *deleter
 	// isInCommand postpones advance to the end of RunOnce.
 	isInCommand bool
+	// isObserving is that of the last Ownership.
+	isObserving bool
 }
 
 func connectParts(state *termState) *Manager {
@@ -121,6 +123,10 @@ func connectParts(state *termState) *Manager {
 // unfinished attempt. Call Tick next.
 func NewManager(config Config, stored Catalog, now Clock) *Manager {
 	m := connectParts(&termState{config: config, now: now})
+	if config.Target.Repository == "" && stored.Series != config.Target.Series {
+		// `node fork` has made this another cluster, which keeps only the settings.
+		stored = Catalog{Header: Header{Settings: stored.Settings, LossCount: stored.LossCount}}
+	}
 	m.catalog, m.stored = stored.Clone(), stored.Clone()
 	c := &m.catalog
 	if c.Settings.HoldTimeout == 0 {
@@ -144,7 +150,14 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 
 // GetDeadline returns the monotonic time at which Tick must next be called.
 func (m *Manager) GetDeadline() time.Duration {
-	return min(m.attempts.getRunDeadline(), m.sequence.getSequenceDeadline(), m.chains.planTime, m.cleanup.getCleanupDeadline(), m.attempts.requests.getScheduleDeadline(), m.attempts.restores.getRestoreCheckDeadline())
+	deadline := min(m.attempts.requests.getScheduleDeadline(), m.attempts.restores.getRestoreCheckDeadline())
+	switch {
+	case !m.isSuspended():
+		return min(deadline, m.attempts.getRunDeadline(), m.sequence.getSequenceDeadline(), m.chains.planTime, m.cleanup.getCleanupDeadline())
+	case m.attempts.step == stepBarrier:
+		return min(deadline, m.attempts.coordinator.GetDeadline())
+	}
+	return deadline
 }
 
 // Tick handles the timers that have expired.
@@ -205,6 +218,14 @@ func (m *Manager) advance() []Action {
 	m.attempts.requests.advanceSchedule()
 	m.attempts.points.advancePoints()
 	m.attempts.restores.advanceReplacedCuts()
+	if !m.isSuspended() {
+		m.advanceRepositoryWork()
+	}
+	m.chains.updateMergeList()
+	return m.takeActions()
+}
+
+func (m *Manager) advanceRepositoryWork() {
 	m.sequence.advanceSequence()
 	if m.now.Monotonic >= m.chains.planTime {
 		m.attempts.refreshCluster()
@@ -212,6 +233,4 @@ func (m *Manager) advance() []Action {
 	m.chains.advanceMerges()
 	m.attempts.advanceRun()
 	m.cleanup.advanceCleanup()
-	m.chains.updateMergeList()
-	return m.takeActions()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // requestQueue submits the scheduled requests, and answers all.
@@ -24,6 +25,8 @@ func (m *Manager) SubmitForUser(now Clock, requestID string, maxAttempts int, us
 		return nil, fmt.Errorf("max_attempts is %d, expected 1 to %d: %w", maxAttempts, MaxAttemptsLimit, ErrInvalid)
 	case m.catalog.findRequest(requestID) != nil:
 		return nil, nil
+	case m.catalog.Repository == "":
+		return nil, fmt.Errorf("%w: %w", witness.ErrNoRepository, ErrConflict)
 	case m.catalog.countPendingRequests() >= maxPendingRequestCount:
 		return nil, fmt.Errorf("%d snapshot requests are already waiting: %w", maxPendingRequestCount, ErrConflict)
 	}

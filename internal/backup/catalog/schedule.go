@@ -12,7 +12,7 @@ import (
 const wallClockCheckInterval = time.Minute
 
 func (q requestQueue) getScheduleDeadline() time.Duration {
-	if q.catalog.Settings.Interval == 0 {
+	if q.catalog.Settings.Interval == 0 || q.catalog.Repository == "" {
 		return barrier.Never
 	}
 	return q.now.Monotonic + min(max(q.catalog.Schedule.NextTime.Sub(q.now.Wall), 0), wallClockCheckInterval)
@@ -24,7 +24,7 @@ func (q requestQueue) advanceSchedule() {
 	schedule, interval := &q.catalog.Schedule, time.Duration(q.catalog.Settings.Interval)
 	delay := q.now.Wall.Sub(schedule.NextTime)
 	switch {
-	case interval == 0:
+	case interval == 0 || q.catalog.Repository == "":
 	case schedule.NextTime.IsZero() || delay < -2*interval:
 		schedule.NextTime = findNextMultiple(q.now.Wall, interval)
 		q.markChanged()

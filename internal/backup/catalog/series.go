@@ -30,7 +30,7 @@ func (p *publisher) restartSequence(reason string) {
 	if c.Head.Cut.ID != "" {
 		c.PreviousSeries = c.Series
 	}
-	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, Generation: c.Generation,
+	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, LossCount: c.LossCount, Generation: c.Generation,
 		PreviousSeries: c.PreviousSeries, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
 	c.Snapshots, c.Events = nil, events
 	p.statementState, p.statementError = statementState{lastTicket: p.lastTicket}, nil
@@ -43,6 +43,9 @@ func (p *publisher) restartSequence(reason string) {
 func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []Action {
 	const reason = "the repository was changed"
 	m.now = now
+	if m.catalog.Repository == "" {
+		m.catalog.Window.CoveredTime = now.Wall
+	}
 	if location != m.catalog.Repository {
 		m.catalog.Repository = location
 		m.attempts.cancelAttempt(reason)
@@ -58,3 +61,28 @@ func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []
 	}
 	return m.advance()
 }
+
+// Ownership is what the cluster knows about its right to continue its series.
+type Ownership struct {
+	// LossCount is how often the cluster has lost its incarnation to another with the same id.
+	LossCount int
+	// IsObserving is set while the cluster finds out whether it has lost it again.
+	IsObserving bool
+}
+
+// SetOwnership leaves the series if that belongs to another cluster. While ownership.IsObserving, requests wait, and
+// no action changes the repository. It may replace the first Tick.
+func (m *Manager) SetOwnership(now Clock, ownership Ownership) []Action {
+	if m.isObserving && !ownership.IsObserving {
+		m.sequence.commitDeadline = now.Monotonic + CommitTimeout
+	}
+	m.now, m.isObserving = now, ownership.IsObserving
+	if m.catalog.LossCount < ownership.LossCount {
+		m.catalog.LossCount = ownership.LossCount
+		m.sequence.forkSeries("another cluster with this id holds series " + m.catalog.Series)
+	}
+	return m.Tick(now)
+}
+
+// isSuspended reports whether the manager must leave the repository alone.
+func (m *Manager) isSuspended() bool { return m.isObserving || m.catalog.Repository == "" }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // noticeInterval is how soon a failed notice is repeated, and a change of series is noticed.
@@ -57,7 +58,7 @@ func (s *Service) queueNotices(ctx context.Context, coordinator *cluster.Coordin
 		return err
 	}
 	previous, err := coordinator.LoadNotice()
-	next := repository.Notice{ClusterID: header.Series, TopologyVersion: previous.TopologyVersion, Repository: header.Repository, WritePause: string(current.Documents[cluster.WritePauseKey])}
+	next := witness.Notice{ClusterID: header.Series, TopologyVersion: previous.TopologyVersion, Repository: header.Repository, WritePause: string(current.Documents[cluster.WritePauseKey])}
 	if err != nil || next == previous {
 		return err
 	}
@@ -77,7 +78,7 @@ func (s *Service) queueNotices(ctx context.Context, coordinator *cluster.Coordin
 // flushNotice writes a document of queueNotices to the repository that its key names, and deletes it. A former
 // repository may be lost for good, so its notice is dropped once no node needs it.
 func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordinator, document cluster.Document) error {
-	var notice repository.Notice
+	var notice witness.Notice
 	if err := json.Unmarshal(document.Value, &notice); err != nil {
 		return err
 	}
@@ -92,20 +93,23 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 	return coordinator.Update(cluster.Update{Conditions: []cluster.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}})
 }
 
-func (s *Service) writeNotice(ctx context.Context, location string, notice repository.Notice) error {
-	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
-	defer cancel()
-	destination, err := repository.Open(ctx, location, s.Keys)
-	if err != nil {
+// writeNotice omits a notice for a series that the cluster has left to another one.
+func (s *Service) writeNotice(ctx context.Context, location string, notice witness.Notice) error {
+	current := s.Member.GetTopology()
+	header, err := s.Snapshots.GetCatalogHeader(ctx)
+	isLeft := location == header.Repository && notice.ClusterID != header.Series
+	switch {
+	case err != nil || isLeft || !strings.HasPrefix(notice.ClusterID, current.ClusterID):
 		return err
+	case !s.Member.Witness.IsOwner(current) || header.LossCount < witness.GetScope(current).LossCount:
+		return errors.New("the cluster has not claimed the incarnation of its series")
 	}
-	defer func() { _ = destination.Close() }()
-	return destination.WriteNotice(ctx, notice)
+	return s.Member.Witness.GetStore(current).WithLocation(location).WithTimeout(repositoryTimeout).WriteNotice(ctx, notice)
 }
 
-func (b *backupSeries) readNewestNotice(ctx context.Context) (newest repository.Notice, err error) {
+func (b *backupSeries) readNewestNotice(ctx context.Context) (newest witness.Notice, err error) {
 	for _, id := range b.ownIDs {
-		notice, err := b.source.ReadNotice(ctx, id)
+		notice, err := b.notices.ReadNotice(ctx, id)
 		if err != nil {
 			return newest, err
 		}

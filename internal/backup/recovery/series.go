@@ -15,11 +15,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // backupSeries is the series that has the cluster's newest cut.
 type backupSeries struct {
-	source *repository.Repository
+	notices witness.Store
+	source  *repository.Repository
 	// keys are those of source.
 	keys repository.Options
 	id   string
@@ -44,7 +46,7 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology, ha
 			return nil, err
 		}
 	}
-	series = &backupSeries{keys: s.Keys, mayBeAhead: !hasCatalog || current.GetShard(topology.SystemShard).RecoveredReplica != 0}
+	series = &backupSeries{notices: s.Member.Witness.GetStore(current).WithTimeout(repositoryTimeout), keys: s.Keys, mayBeAhead: !hasCatalog || current.GetShard(topology.SystemShard).RecoveredReplica != 0}
 	if err := series.selectID(ctx, current, header, sourceCluster); err != nil {
 		return nil, err
 	}
@@ -162,7 +164,7 @@ func (b *backupSeries) checkUnknownSeries(ctx context.Context, current *topology
 			continue
 		}
 		history, historyErr := source.ReadHistory(ctx, id)
-		notice, err := source.ReadNotice(ctx, id)
+		notice, err := b.notices.ReadNotice(ctx, id)
 		if err := cmp.Or(historyErr, err); err != nil {
 			return err
 		}

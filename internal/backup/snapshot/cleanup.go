@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"time"
@@ -26,7 +27,7 @@ func (c *coordinator) reclaimUploads(action catalog.Reclaim) error {
 	if err != nil {
 		return err
 	}
-	if err := c.system.CheckFence(); err != nil {
+	if err := cmp.Or(c.system.CheckFence(), c.requireSeries(ctx, action.Series)); err != nil {
 		return err
 	}
 	return repository.NewCollector(store).DeleteUploads(ctx, action.IDs)
@@ -39,7 +40,7 @@ func (c *coordinator) deleteTemporaryFiles() error {
 		return nil
 	}
 	store, err := c.openRepository(c.ctx, header.Repository)
-	if err != nil {
+	if err := cmp.Or(err, c.requireSeries(c.ctx, header.Series)); err != nil {
 		return err
 	}
 	return repository.NewCollector(store).DeleteTemporaryFiles(c.ctx, header.Series, publicationWaitDuration)
@@ -73,12 +74,12 @@ func (c *coordinator) collect(ctx context.Context, action catalog.Collect, isDry
 	if err != nil {
 		return 0, err
 	}
-	if err := c.system.CheckFence(); err != nil {
+	if err := cmp.Or(c.system.CheckFence(), c.requireSeries(ctx, action.Series)); err != nil {
 		return 0, err
 	}
 	return repository.NewCollector(store).Collect(ctx, repository.Collection{Head: head, Retained: action.Retained, Deleted: action.Deleted, IsDryRun: isDryRun,
 		Wait: func(ctx context.Context, byteCount int) error {
-			if err := fault.Inject(PointCoordinatorDelete); err != nil {
+			if err := cmp.Or(fault.Inject(PointCoordinatorDelete), c.requireSeries(ctx, action.Series)); err != nil {
 				return err
 			}
 			return c.config.Pacer.WaitForBytes(ctx, pace.PriorityScrub, byteCount/deletionCostDivisor)

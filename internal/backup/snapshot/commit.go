@@ -70,6 +70,9 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 	if err := c.system.CheckFence(); err != nil {
 		return result, err
 	}
+	if err := c.requireStatement(ctx, action.Series, action.Previous.Number+1); err != nil {
+		return result, err
+	}
 	result.SigningKey, err = c.checkSigningKey(&action.Settings)
 	if err != nil {
 		return result, err
@@ -145,6 +148,9 @@ func (c *coordinator) publish(action catalog.Publish) error {
 		} else if err != nil {
 			return err
 		}
+	}
+	if err := c.requireStatement(ctx, action.Series, statement.Number); err != nil {
+		return err
 	}
 	if err := store.PublishStatement(ctx, statement); err != nil {
 		return err

@@ -92,13 +92,14 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 		if system.MayLackSettings() && c.manager.GetHeader().Repository != topology.RepositoryURL {
 			actions = c.manager.SetRepository(now, topology.RepositoryURL, false)
 		}
-		return append(actions, c.manager.Start(now, cluster.GetRelocation(topology).GetForkTime())...)
+		return append(actions, c.manager.SetOwnership(now, c.getOwnership())...)
 	})
 	s.coordinator.Store(c)
 	defer s.coordinator.CompareAndSwap(c, nil)
 	reportedCoordinator.Store(c)
 	defer reportedCoordinator.CompareAndSwap(c, nil)
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
+	go c.followOwnership()
 	go c.scrubSuspectedPaths()
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()
@@ -227,7 +228,7 @@ func (c *coordinator) execute(action catalog.Action) {
 	case catalog.ReportRequest:
 		auditRequest(c.config.Logger, &action)
 	case catalog.ReportFork:
-		c.config.Logger.Error("another cluster with this id has written to the repository, so this one continues in a new series; one of them was started from copied disks",
+		c.config.Logger.Error("another cluster with this id has written to the repository, so this one continues in a new series; one of them was started from copied or outdated disks",
 			"old_series", action.OldSeries, "new_series", action.NewSeries)
 	}
 }
@@ -326,6 +327,7 @@ func (c *coordinator) waitForPublication(ctx context.Context) catalog.Header {
 }
 
 func (c *coordinator) waitForPublicationWithTimeout(ctx context.Context, timeout time.Duration) (header catalog.Header) {
+	_ = c.system.WaitForObservation(ctx) // Its errors also end the wait below.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_ = c.waitUntil(ctx, func() bool {
@@ -363,6 +365,9 @@ func (c *coordinator) getStatus() Status {
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
 		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
 		CatchUp: catchUp, NodesWithoutIdentity: nodesWithoutIdentity, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
+	if stored.Repository == "" {
+		status.Interval, status.RecoveryInterval = 0, 0
+	}
 	if !stored.Scrub.IsBeforeFirstPass {
 		status.LastScrubTime = stored.Scrub.FinishTime
 	}

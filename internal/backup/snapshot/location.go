@@ -18,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 const (
@@ -39,6 +40,9 @@ type probeRequest struct{ Repository, Name string }
 // openRepository returns the node's client of the cluster's repository. It checks no signatures,
 // because the catalog has the hash of everything that is read through it.
 func (s *Service) openRepository(ctx context.Context, location string) (*repository.Repository, error) {
+	if location == "" {
+		return nil, admin.Errorf(admin.ErrConflict, "%v", witness.ErrNoRepository)
+	}
 	s.repositoryMutex.Lock()
 	defer s.repositoryMutex.Unlock()
 	if s.repositories[location] == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // deletionBatchSize leaves room in the catalog for deletions that others request meanwhile.
@@ -18,6 +19,12 @@ const deletionBatchSize = catalog.MaxDeletionCount / 2
 // waitForSnapshotList returns the catalog once it lists the snapshots, which after an upgrade takes a
 // moment. location, unless it is empty, must be the cluster's repository.
 func (c *coordinator) waitForSnapshotList(ctx context.Context, location string) (stored catalog.Catalog, err error) {
+	if c.getHeader().Repository == "" {
+		return stored, admin.Errorf(admin.ErrConflict, "%v", witness.ErrNoRepository)
+	}
+	if err := c.system.WaitForObservation(ctx); err != nil {
+		return stored, err
+	}
 	var repositoryErr error
 	err = c.waitUntil(ctx, func() bool {
 		stored, repositoryErr = c.manager.GetCatalog(), c.manager.GetRepositoryError()

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -58,23 +60,29 @@ func (m checkedMember) getRecordName(id base.NodeID) string {
 	if node := current.GetNode(id); node != nil && id != m.GetID() {
 		token = node.Token
 	}
-	if copyTime := GetRelocation(current).CopyTime; !copyTime.IsZero() {
-		return fmt.Sprintf("nodes-%d/%s", copyTime.UnixNano(), token)
-	}
-	return "nodes/" + token
+	return token
 }
 
 func (m checkedMember) ReadRecord(ctx context.Context, node base.NodeID) (string, error) {
-	return m.Witness.ReadValue(ctx, m.GetTopology(), m.getRecordName(node))
+	record, err := m.Witness.GetStore(m.GetTopology()).ReadRecord(ctx, m.getRecordName(node))
+	if err != nil || record.Start.Number == 0 {
+		return "", err
+	}
+	return fmt.Sprintf("%d-%d-%t", record.Start.Number, record.Sequence, record.IsStopped), nil
 }
 
 func (m checkedMember) ReadRecordBody(ctx context.Context, node base.NodeID, value string) ([]byte, error) {
-	return m.Witness.ReadBody(ctx, m.GetTopology(), m.getRecordName(node), value)
+	record, err := m.Witness.GetStore(m.GetTopology()).ReadRecord(ctx, m.getRecordName(node))
+	body, _ := json.Marshal(record.SeenSequences)
+	return body, err
 }
 
 func (m checkedMember) WriteRecord(ctx context.Context, value string, body []byte) (isPruned bool, err error) {
 	if m.isRelocating() {
 		return false, rollback.ErrRecordDeferred // The record may be that of this node's original.
 	}
-	return m.Witness.WriteValueWithBody(ctx, m.GetTopology(), m.getRecordName(m.GetID()), value, body)
+	var record witness.Record
+	_, _ = fmt.Sscanf(value, "%d-%d-%t", &record.Start.Number, &record.Sequence, &record.IsStopped)
+	_ = json.Unmarshal(body, &record.SeenSequences)
+	return true, m.Witness.GetStore(m.GetTopology()).WriteRecord(ctx, m.getRecordName(m.GetID()), record)
 }

@@ -2,25 +2,24 @@ package lease
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 const (
-	// fenceName is the witness value of the newest fence.
-	fenceName              = "fence"
 	fenceAlignmentInterval = 10 * time.Second
 	// fenceDuration also covers clock rates that differ by 5%, with a margin.
 	fenceDuration = leaseDuration*21/20 + 2*time.Second
@@ -55,34 +54,32 @@ func (f fence) excludesNode(current *topology.Topology, id base.NodeID) bool {
 		node.IsDown && node.FailureTimeMillis != 0 && node.FailureTimeMillis <= f.failureTimeMillis
 }
 
-func getFenceName(current *topology.Topology) string {
-	return path.Join(identity.GetRelocation(current).ID, fenceName)
-}
-
 func (h *Holder) readFence(ctx context.Context, current *topology.Topology) (fence, error) {
-	return h.readFenceWithTimeout(ctx, current, system.WitnessTimeout)
+	return h.readFenceWithTimeout(ctx, current, witness.Timeout)
 }
 
 func (h *Holder) readFenceWithTimeout(ctx context.Context, current *topology.Topology, timeout time.Duration) (published fence, err error) {
-	ctx, cancel := context.WithTimeout(driver.WithStallTimeout(ctx, timeout), timeout)
-	defer cancel()
-	var value string
-	err = h.Witness.AccessKey(ctx, current, getFenceName(current), func(_ context.Context, store *repository.Repository, key repository.WitnessKey) (err error) {
-		value, err = store.ReadWitnessValue(ctx, key)
-		return err
-	})
-	if value != "" {
-		_, err = fmt.Sscanf(value, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
+	store := h.Witness.GetStore(current).WithTimeout(timeout)
+	value, err := store.ReadValue(driver.WithStallTimeout(ctx, timeout), store.GetFenceName())
+	if err == nil && value.Version != "" {
+		_, err = fmt.Sscanf(value.Version, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
 	}
 	return published, err
 }
 
-// publishFence writes the fence of the current topology to the repository of target.
-func (g *Grantor) publishFence(ctx context.Context, target *topology.Topology) (fence, error) {
-	published := newFence(g.GetTopology())
-	published.author = g.holder.GetID()
-	_, err := g.holder.Witness.WriteValue(ctx, target, getFenceName(target), fmt.Sprintf("%020d-%d-%d", published.version, published.failureTimeMillis, published.author))
-	return published, err
+// publishFence writes the fence of the current topology, once the cluster holds the incarnation.
+func (g *Grantor) publishFence(ctx context.Context) (fence, error) {
+	err := g.claimant.RequireIncarnation(ctx)
+	current := g.GetTopology()
+	if err == nil {
+		err = g.writeFence(ctx, current, current.RepositoryURL)
+	}
+	return newFence(current), err
+}
+
+func (g *Grantor) writeFence(ctx context.Context, current *topology.Topology, location string) error {
+	written, store := newFence(current), g.holder.Witness.GetStore(current).WithLocation(location)
+	return store.WriteValue(ctx, store.GetFenceName(), witness.Value{Version: fmt.Sprintf("%020d-%d-%d", written.version, written.failureTimeMillis, g.holder.GetID())})
 }
 
 // FenceAbsentNodes returns once no node answers clients by an older topology than the current one, and
@@ -98,9 +95,9 @@ func (g *Grantor) FenceAbsentNodes(ctx context.Context, lostNodes []base.NodeID,
 			return err
 		}
 	}
+	published, err := g.publishFence(ctx)
 	g.fenceFormerRepositories(ctx)
-	published, err := g.publishFence(ctx, g.GetTopology())
-	if err != nil && !ignoresRepository {
+	if err != nil && !ignoresRepository && !errors.Is(err, witness.ErrNoRepository) {
 		return fmt.Errorf("record the fence in the repository, which stops nodes that are cut off: %w", err)
 	}
 	duration := fenceDuration
@@ -120,14 +117,11 @@ func (g *Grantor) FenceAbsentNodes(ctx context.Context, lostNodes []base.NodeID,
 
 // MaintainFence keeps the fence consistent with changes other than those that call FenceAbsentNodes.
 func (g *Grantor) MaintainFence() {
-	markNewCluster := func(ctx context.Context, store *repository.Repository, key repository.WitnessKey) error {
-		return store.MarkNewCluster(ctx, key.ClusterID)
-	}
-	// The first lease of this term needs a check, which takes WitnessTimeout if the repository hangs.
+	// The first lease of this term needs a check, which takes witness.Timeout if the repository hangs.
 	go func() { _ = g.CheckFence() }()
 	if g.GetTerm() == 1 {
 		// The first statement has the same effect, and init reports an unusable repository.
-		_ = g.holder.Witness.AccessKey(g.Context(), g.GetTopology(), fenceName, markNewCluster)
+		_ = g.holder.Witness.GetStore(g.GetTopology()).MarkCluster(g.Context())
 	}
 	var alignmentTime time.Time
 	isPauseAligned := false
@@ -139,30 +133,38 @@ func (g *Grantor) MaintainFence() {
 	}
 }
 
-// alignFence publishes a re-forming of the system group, and leaves the fence of a copy, or of a history that
-// the whole cluster has abandoned by starting from older copies of its disks.
+// alignFence publishes a re-forming of the system group, and leaves the fence of a history that the whole cluster
+// has abandoned without losing its incarnation.
 func (g *Grantor) alignFence() error {
+	if err := g.claimant.RequireIncarnation(g.Context()); err != nil {
+		return err
+	}
 	published, err := g.holder.readFence(g.Context(), g.GetTopology())
 	switch current := g.GetTopology(); {
 	case err != nil:
-	case published.version > current.Version && !g.holder.prober.ReachesNodes(published.author) && !g.holder.isClusterWhole():
+	case published.version > current.Version && g.holder.IsSeparatedFrom(published.author):
 		err = errFenced
 	case published.version > current.Version:
-		err = g.Update(identity.BuildNewIDUpdate(current))
+		scope := witness.GetScope(current)
+		scope.ID = rand.Text()
+		document, _ := json.Marshal(scope) // Its times were decoded from JSON.
+		err = g.Update(system.Update{Puts: []system.Put{{Key: witness.ScopeKey, Value: document}}})
 	case published.version < current.GetShard(topology.SystemShard).RecoveryTerm:
-		_, err = g.publishFence(g.Context(), current)
+		_, err = g.publishFence(g.Context())
 	}
 	return err
 }
 
 // fenceFormerRepositories reports no failure, because a former repository may be lost for good.
 func (g *Grantor) fenceFormerRepositories(ctx context.Context) {
+	current := g.GetTopology()
+	if !g.holder.Witness.IsOwner(current) {
+		return
+	}
 	var writes sync.WaitGroup
-	for _, location := range system.ListFormerRepositories(g.GetTopology()) {
+	for _, location := range system.ListFormerRepositories(current) {
 		writes.Go(func() {
-			target := g.GetTopology().Edit()
-			target.RepositoryURL = location
-			if _, err := g.publishFence(ctx, target.Topology); err != nil {
+			if g.writeFence(ctx, current, location) != nil {
 				return
 			}
 			// After a failure, the next term publishes the fence again.

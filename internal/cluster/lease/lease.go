@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/incarnation"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
@@ -54,7 +55,8 @@ type Holder struct {
 // Grantor grants leases and publishes fences during one coordinator term.
 type Grantor struct {
 	*system.Coordinator
-	holder *Holder
+	holder   *Holder
+	claimant *incarnation.Claimant
 }
 
 // NewHolder returns a Holder without a lease.
@@ -63,7 +65,9 @@ func NewHolder(node *system.Node, prober *health.Prober) *Holder {
 }
 
 // BeginTerm returns the Grantor of term.
-func (h *Holder) BeginTerm(term *system.Coordinator) *Grantor { return &Grantor{term, h} }
+func (h *Holder) BeginTerm(term *system.Coordinator, claimant *incarnation.Claimant) *Grantor {
+	return &Grantor{term, h, claimant}
+}
 
 // Listen serves requests for leases on peers. getGrantor returns nil unless this node is the coordinator.
 func Listen(peers *transport.Transport, getGrantor func() *Grantor) {

@@ -7,11 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 const (
@@ -19,8 +21,8 @@ const (
 	fenceReadTimeout    = time.Second
 	reformCheckInterval = time.Second
 	// maxReformCheckAge is the longest time from the start of a check to that of a lease that relies on it.
-	maxReformCheckAge = system.WitnessTimeout + 2*leaseRenewalInterval
-	// One read at a time continues after WitnessTimeout, for up to lateFenceReadTimeout.
+	maxReformCheckAge = witness.Timeout + 2*leaseRenewalInterval
+	// One read at a time continues after witness.Timeout, for up to lateFenceReadTimeout.
 	lateFenceReadTimeout = time.Minute
 )
 
@@ -35,7 +37,7 @@ type reformCheck struct {
 	resultMutex sync.Mutex
 	resultTime  time.Time
 	err         error
-	// endedCheckTime is the start of the newest check that has a result, has failed or has exceeded WitnessTimeout.
+	// endedCheckTime is the start of the newest check that has a result, has failed or has exceeded witness.Timeout.
 	endedCheckTime time.Time
 	endedChecks    syncutil.Notifier
 }
@@ -71,6 +73,11 @@ func (g *Grantor) GetFenceError() error {
 	return check.err
 }
 
+// IsSeparatedFrom reports whether coordinator may be running in a part of the cluster that this node cannot reach.
+func (h *Holder) IsSeparatedFrom(coordinator base.NodeID) bool {
+	return !h.prober.ReachesNodes(coordinator) && !h.isClusterWhole()
+}
+
 // isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
 // stays listed as down after another node has taken its vote.
 func (h *Holder) isClusterWhole() bool {
@@ -97,7 +104,7 @@ func (g *Grantor) CheckFence() error {
 }
 
 // prepareReformChecks keeps the check of each voter recent while a node is down. If the repository hangs, a
-// further coordinator can then grant leases without another WitnessTimeout.
+// further coordinator can then grant leases without another witness.Timeout.
 func (h *Holder) prepareReformChecks() {
 	for syncutil.Sleep(h.Context, leaseRetryInterval) == nil {
 		current := h.GetTopology()
@@ -112,7 +119,7 @@ func hasDownNode(current *topology.Topology) bool {
 	return slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return node.IsDown })
 }
 
-// startReformCheck starts a check that ends within WitnessTimeout and two pings, unless one has just started.
+// startReformCheck starts a check that ends within witness.Timeout and two pings, unless one has just started.
 func (h *Holder) startReformCheck() {
 	check := &h.reformCheck
 	check.mutex.Lock()
@@ -131,7 +138,7 @@ func (h *Holder) startReformCheck() {
 		return
 	}
 	if check.isReading.Swap(true) {
-		go h.readReformFence(startTime, system.WitnessTimeout)
+		go h.readReformFence(startTime, witness.Timeout)
 		return
 	}
 	ctx, cancel := context.WithTimeout(h.Context, fenceReadTimeout)
@@ -147,7 +154,7 @@ func (h *Holder) startReformCheck() {
 func (h *Holder) readReformFence(startTime time.Time, timeout time.Duration) {
 	check := &h.reformCheck
 	defer check.markAsEnded(startTime)
-	timer := time.AfterFunc(system.WitnessTimeout, func() { check.markAsEnded(startTime) })
+	timer := time.AfterFunc(witness.Timeout, func() { check.markAsEnded(startTime) })
 	published, err := h.readFenceWithTimeout(h.Context, h.GetTopology(), timeout)
 	timer.Stop()
 	if err != nil {

@@ -12,13 +12,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // `shard recover` can re-form the system group from any node that has been a voter. So a change that it must not
 // undo is acknowledged only once the repository has it, or every such node.
 const (
-	// NoticeKey names the document with the newest repository.Notice.
+	// NoticeKey names the document with the newest witness.Notice.
 	NoticeKey = "recovery/notice"
 	// UnwrittenNoticePrefix starts the keys of the notices that their repository may still lack.
 	UnwrittenNoticePrefix = "recovery/unwritten-notices/"
@@ -34,7 +34,7 @@ func FormatUnwrittenNoticeKey(series, location string) string {
 }
 
 // LoadNotice returns the document NoticeKey, or the zero value.
-func (r *Records) LoadNotice() (notice repository.Notice, err error) {
+func (r *Records) LoadNotice() (notice witness.Notice, err error) {
 	document, isFound, err := r.Get(NoticeKey)
 	if isFound && err == nil {
 		err = json.Unmarshal(document.Value, &notice)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -26,7 +27,9 @@ type Config struct {
 	Certificates *auth.Certificates
 	// RebuildDelay is how long a node stays down before this node, as coordinator, rebuilds its replicas.
 	RebuildDelay time.Duration
-	Logger       *slog.Logger
+	// OpenRepositoryDriver, if set, replaces driver.OpenWithAccount.
+	OpenRepositoryDriver driver.OpenFunc
+	Logger               *slog.Logger
 }
 
 // ListSeeds returns the sorted join addresses. A server without any is its own seed.

@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
@@ -33,7 +34,7 @@ type Node struct {
 	Transport *transport.Transport
 	// ChooseRelay returns the node through which to call peer, or 0 for a direct call.
 	ChooseRelay func(peer base.NodeID) base.NodeID
-	Witness     WitnessClient
+	Witness     witness.Client
 	// Host and Engine are nil until the storage is open. Engine is set last.
 	Host   *multiraft.Host
 	Engine atomic.Pointer[storage.Engine]
@@ -55,6 +56,7 @@ type Node struct {
 func NewNode(config Config, identity datadir.Identity, quarantine []datadir.QuarantinedState) *Node {
 	config.Endpoint.Token, config.Endpoint.MaxClusterVersion = identity.Token, base.MaxClusterVersion
 	n := &Node{Config: config, Logger: config.Logger, Identity: identity, Quarantine: quarantine, Incarnation: rand.Uint64(), failures: make(chan error, 1)}
+	n.Witness.OpenDriver = config.OpenRepositoryDriver
 	n.Context, n.cancel = context.WithCancel(context.Background())
 	return n
 }

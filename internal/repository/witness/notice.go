@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 )
@@ -50,12 +51,13 @@ func (s Store) WriteNotice(ctx context.Context, notice Notice) error {
 	})
 }
 
-// ReadNotice returns the newest notice of series, or the zero Notice.
+// ReadNotice returns the newest notice of series, or the zero Notice. A new series has no object yet, so the caller
+// must know that the repository is mounted.
 func (s Store) ReadNotice(ctx context.Context, series string) (notice Notice, err error) {
 	s.clusterID = series
 	err = s.runSession(ctx, func(s session) error {
 		last, err := readLastEntry[Notice](s, noticeName)
-		if err := cmp.Or(err, last.damage); err != nil {
+		if err := cmp.Or(err, last.damage); err != nil && !errors.Is(err, ErrNotMounted) {
 			return err
 		}
 		notice = last.contents

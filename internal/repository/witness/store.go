@@ -6,9 +6,11 @@ package witness
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,8 @@ const (
 var (
 	// ErrSuperseded means that the repository has accepted another claim.
 	ErrSuperseded = errors.New("the repository has accepted another claim")
+	// ErrNoRepository is the result of every call for a cluster without a repository.
+	ErrNoRepository = errors.New("the cluster has no repository; give it one with `stillpoint snapshot settings --repository`")
 	// ErrNotMounted means that the repository has no object of the cluster, so an absent register proves nothing.
 	ErrNotMounted = errors.New("repository is empty or not mounted")
 )
@@ -44,6 +48,13 @@ type Scope struct {
 	// CopyTime selects the records of the nodes. The later of the two times selects all other registers.
 	CopyTime time.Time `json:"copy_time,omitzero"`
 	MoveTime time.Time `json:"move_time,omitzero"`
+	// LossCount is how often the cluster has lost its incarnation.
+	LossCount int `json:"loss_count,omitempty"`
+}
+
+// NewSuccessor returns the scope in which a cluster continues after it has lost the incarnation of s.
+func (s Scope) NewSuccessor(now time.Time) Scope {
+	return Scope{ID: rand.Text(), CopyTime: time.UnixMicro(max(now.UnixMicro(), s.GetNumber()+1)).UTC(), LossCount: s.LossCount + 1}
 }
 
 // GetScope returns the document ScopeKey of current.
@@ -57,8 +68,8 @@ func (s Scope) GetNumber() int64 { return max(s.CopyTime.UnixMicro(), s.MoveTime
 
 // Client holds the connections and caches of one process. The zero value is ready, and safe for concurrent use.
 type Client struct {
-	// OpenDriver, if set, replaces driver.Open.
-	OpenDriver func(ctx context.Context, location string) (driver.Driver, error)
+	// OpenDriver, if set, replaces driver.OpenWithAccount.
+	OpenDriver driver.OpenFunc
 
 	// drivers holds a driver.Driver for each location.
 	drivers sync.Map
@@ -79,13 +90,18 @@ type objectKey struct{ location, name string }
 // SetOwnedScope records that the cluster of this process has held the incarnation of scope since the process started.
 func (c *Client) SetOwnedScope(scope Scope) { c.ownedScope.Store(&scope) }
 
-// IsOwner reports whether this process may write to the registers of current without an observation of its own.
-func (c *Client) IsOwner(current *topology.Topology) bool {
-	if !current.ClusterVersion.Supports(base.FeatureIncarnations) {
-		return true
-	}
+// HasHeldIncarnation reports whether SetOwnedScope was last called with the scope of current.
+func (c *Client) HasHeldIncarnation(current *topology.Topology) bool {
 	owned := c.ownedScope.Load()
 	return owned != nil && owned.GetNumber() == GetScope(current).GetNumber()
+}
+
+// IsOwner reports whether this process may write to the registers of current without an observation of its own. It
+// always may while the coordinator can be of a release that claims no incarnations.
+func (c *Client) IsOwner(current *topology.Topology) bool {
+	isOutdated := func(node *topology.Node) bool { return !node.MaxClusterVersion.Supports(base.FeatureIncarnations) }
+	mayLackClaims := !current.ClusterVersion.Supports(base.FeatureIncarnations) && slices.ContainsFunc(current.Nodes, isOutdated)
+	return mayLackClaims || c.HasHeldIncarnation(current)
 }
 
 // Store gives access to the registers of one cluster in one repository.
@@ -132,15 +148,18 @@ type session struct {
 }
 
 func (s Store) runSession(ctx context.Context, access func(session) error) error {
-	ctx, cancel := context.WithTimeout(driver.WithStallTimeout(ctx, s.timeout), s.timeout)
+	if s.location == "" {
+		return ErrNoRepository
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	cached, isOpen := s.client.drivers.Load(s.location)
 	if !isOpen {
 		openDriver := s.client.OpenDriver
 		if openDriver == nil {
-			openDriver = driver.Open
+			openDriver = driver.OpenWithAccount
 		}
-		opened, err := openDriver(ctx, s.location)
+		opened, err := openDriver(ctx, s.location, nil)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -73,7 +74,7 @@ func TestRegistersNeedNoListingOrDeletion(t *testing.T) {
 	for isWriteOnce, expectedObjectCount := range map[bool]int{false: 5, true: 20} {
 		current, ctx := newTopology(t, 4), t.Context()
 		openLimitedStore := func() Store {
-			client := Client{OpenDriver: func(ctx context.Context, location string) (driver.Driver, error) {
+			client := Client{OpenDriver: func(ctx context.Context, location string, _ *memory.Account) (driver.Driver, error) {
 				opened, err := driver.Open(ctx, location)
 				return limitedDriver{opened, isWriteOnce}, err
 			}}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -106,7 +107,7 @@ func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordin
 	}
 	_, failedNodes := callAllNodes(ctx, s, saveTopologyMethod, coordinator.GetTopology().Version)
 	if pause.IsPaused {
-		err = coordinator.WaitUntilRecoverable(ctx, coordinator.IsPauseRecorded)
+		err = cmp.Or(coordinator.WaitForObservation(ctx), coordinator.WaitUntilRecoverable(ctx, coordinator.IsPauseRecorded))
 	}
 	if err == nil {
 		err = coordinator.PublishPause(ctx, failedNodes)

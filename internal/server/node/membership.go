@@ -36,6 +36,8 @@ func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 		Certificates:  n.Security.Certificates,
 		RebuildDelay:  n.Config.RebuildDelay,
 		Logger:        n.Logger,
+
+		OpenRepositoryDriver: n.Config.SnapshotKeys.OpenDriver,
 	})
 	return err
 }

@@ -1,0 +1,177 @@
+package incarnation
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+)
+
+const (
+	stateKey = "incarnation/state"
+	// requestTimeout allows for the few consecutive requests of one access to a slow repository.
+	requestTimeout = 15 * time.Second
+)
+
+var errReplaced = errors.New("`shard recover` has re-formed the system group from nodes that this one cannot reach")
+
+// Claimant claims incarnations during one coordinator term.
+type Claimant struct {
+	term *system.Coordinator
+	// isSeparatedFrom reports whether coordinator may be running in another part of this cluster.
+	isSeparatedFrom func(coordinator base.NodeID) bool
+	holderID        string
+	originTime      time.Time
+
+	// mutex guards core against its readers. Only ClaimIncarnations changes it.
+	mutex   sync.Mutex
+	core    *core
+	changes syncutil.Notifier
+}
+
+// NewClaimant returns the Claimant of term. The caller runs its ClaimIncarnations.
+func NewClaimant(term *system.Coordinator, isSeparatedFrom func(coordinator base.NodeID) bool) (*Claimant, error) {
+	var stored state
+	document, isFound, err := term.Get(stateKey)
+	if isFound && err == nil {
+		err = json.Unmarshal(document.Value, &stored)
+	}
+	current := term.GetTopology()
+	core := newCore(stored, current.GetShard(topology.SystemShard).RecoveryTerm, rand.Text)
+	core.isUncontested = term.Node.Witness.HasHeldIncarnation(current)
+	return &Claimant{term: term, isSeparatedFrom: isSeparatedFrom, holderID: rand.Text(), originTime: time.Now(), core: core}, err
+}
+
+// ClaimIncarnations returns when the term ends.
+func (c *Claimant) ClaimIncarnations() {
+	for syncutil.Sleep(c.term.Context(), c.core.dueTime-time.Since(c.originTime)) == nil {
+		startTime, current := time.Since(c.originTime), c.term.GetTopology()
+		result := c.runOperation(current)
+		result.startTime, result.endTime = startTime, time.Since(c.originTime)
+		c.mutex.Lock()
+		c.core.handleResult(result)
+		if c.core.isHeld(startTime) {
+			c.term.Node.Witness.SetOwnedScope(witness.GetScope(current))
+		}
+		c.mutex.Unlock()
+		c.changes.Notify()
+	}
+}
+
+func (c *Claimant) runOperation(current *topology.Topology) (outcome result) {
+	ctx, node := c.term.Context(), c.term.Node
+	store := node.Witness.GetStore(current).WithTimeout(requestTimeout)
+	switch c.core.next {
+	case operationRead:
+		outcome.newest, outcome.err = store.ReadIncarnation(ctx)
+		outcome.isUncontested = node.Witness.HasHeldIncarnation(current)
+	case operationObserve:
+		outcome.isUncontested, outcome.err = c.observeIncarnation(store, current)
+	case operationStore:
+		outcome.err = c.putDocument(stateKey, c.core.state)
+	case operationSend:
+		outcome.newest, outcome.err = store.ClaimIncarnation(ctx, witness.Incarnation{
+			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), RecoveryTerm: c.core.recoveryTerm,
+		})
+	case operationLeave:
+		outcome.err = c.leaveScope(witness.GetScope(current))
+	}
+	return outcome
+}
+
+// observeIncarnation ends early if a peer reports that the cluster has held the incarnation since that peer started.
+func (c *Claimant) observeIncarnation(store witness.Store, current *topology.Topology) (isUncontested bool, err error) {
+	ctx, cancel := context.WithCancel(c.term.Context())
+	defer cancel()
+	client := &c.term.Node.Witness
+	go func() {
+		defer cancel()
+		for syncutil.Sleep(ctx, ownershipPollInterval) == nil && !client.HasHeldIncarnation(current) {
+		}
+	}()
+	isQuiet, err := store.ObserveIncarnation(ctx)
+	if client.HasHeldIncarnation(current) {
+		return true, nil
+	}
+	return isQuiet, err
+}
+
+func (c *Claimant) putDocument(key string, contents any) error {
+	value, err := json.Marshal(contents)
+	if err != nil {
+		return err
+	}
+	return c.term.Update(system.Update{Puts: []system.Put{{Key: key, Value: value}}})
+}
+
+func (c *Claimant) leaveScope(scope witness.Scope) error {
+	// A new scope would free the replaced nodes from the fence of the recovery.
+	if winner := c.core.winner; winner.RecoveryTerm > c.core.recoveryTerm && c.isSeparatedFrom(winner.Coordinator) {
+		return errReplaced
+	}
+	return c.putDocument(witness.ScopeKey, scope.NewSuccessor(fault.Now()))
+}
+
+// waitUntil returns once isDone, which runs with the mutex held, is true. isChanged is false in its first call.
+func (c *Claimant) waitUntil(ctx context.Context, isDone func(isChanged bool) bool) error {
+	for isChanged := false; ; isChanged = true {
+		changed := c.changes.Changes()
+		c.mutex.Lock()
+		isMet := isDone(isChanged)
+		c.mutex.Unlock()
+		if isMet {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-c.term.Context().Done():
+			return system.ErrNotCoordinator
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// RequireIncarnation returns once the cluster holds the newest incarnation of its scope, which may by then be
+// another. It fails if an access to the repository fails before that.
+func (c *Claimant) RequireIncarnation(ctx context.Context) error {
+	var claimErr error
+	callTime := time.Since(c.originTime)
+	err := c.waitUntil(ctx, func(isChanged bool) bool {
+		isHeld := c.core.isHeld(callTime)
+		if isChanged && !isHeld {
+			claimErr = c.core.err
+		}
+		return isHeld || claimErr != nil
+	})
+	if err := cmp.Or(err, claimErr); err != nil {
+		return fmt.Errorf("claim the cluster's incarnation in the repository: %w", err)
+	}
+	return nil
+}
+
+// WaitForObservation returns once IsObserving is false.
+func (c *Claimant) WaitForObservation(ctx context.Context) error {
+	return c.waitUntil(ctx, func(bool) bool { return !c.core.isObserving() })
+}
+
+// GetIncarnationChanges returns a channel that is closed when IsObserving or the scope may have changed.
+func (c *Claimant) GetIncarnationChanges() <-chan struct{} { return c.changes.Changes() }
+
+// IsObserving reports whether the repository answers, and the cluster may still turn out to be a clone.
+func (c *Claimant) IsObserving() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.core.isObserving()
+}

@@ -1,0 +1,58 @@
+package incarnation
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+)
+
+// That a cluster has held the incarnation is known only in the memory of its processes, which a clone of its disks
+// lacks. Nodes pass it on, so only a restart of all of them needs an observation.
+
+const (
+	ownershipPollInterval = 50 * time.Millisecond
+	ownershipCallTimeout  = 500 * time.Millisecond
+)
+
+// ownershipMethod takes the number of a scope, and returns whether the callee knows that the cluster has held its incarnation.
+var ownershipMethod = transport.Method[int64, bool]{Name: "incarnation.is_owner"}
+
+// Listen answers the calls of FollowOwnership.
+func Listen(node *system.Node) {
+	system.HandleFromMember(node.Transport, ownershipMethod, func(_ context.Context, scopeNumber int64) (bool, error) {
+		current := node.GetTopology()
+		return current != nil && witness.GetScope(current).GetNumber() == scopeNumber && node.Witness.HasHeldIncarnation(current), nil
+	})
+}
+
+// FollowOwnership asks the voters of the system group while node does not know that the cluster has held the
+// incarnation of its scope. It returns when node stops.
+func FollowOwnership(node *system.Node) {
+	for index := rand.IntN(1 << 16); node.Context.Err() == nil; index++ {
+		changed, current := node.Changes(), node.GetTopology()
+		if node.Witness.HasHeldIncarnation(current) || current.RepositoryURL == "" {
+			select {
+			case <-changed:
+			case <-node.Context.Done():
+			}
+			continue
+		}
+		scope, voters := witness.GetScope(current), current.GetShard(topology.SystemShard).ListNodes()
+		if voter := voters[index%len(voters)]; voter != node.GetID() {
+			node.Routines.Go(func() {
+				ctx, cancel := context.WithTimeout(node.Context, ownershipCallTimeout)
+				defer cancel()
+				if isOwner, _ := ownershipMethod.Call(ctx, node.Transport, voter, scope.GetNumber()); isOwner {
+					node.Witness.SetOwnedScope(scope)
+				}
+			})
+		}
+		_ = syncutil.Sleep(node.Context, max(ownershipPollInterval, system.ComputeSpread(current)))
+	}
+}

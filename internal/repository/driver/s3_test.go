@@ -41,6 +41,7 @@ func TestS3(t *testing.T) {
 			return err
 		})
 	})
+	t.Run("VersionedBucket", func(t *testing.T) { testVersionedBucket(t, server) })
 	t.Run("AbortsOnlySelectedUploads", func(t *testing.T) {
 		for _, name := range []string{"a/abandoned", "a/running", "b/abandoned"} {
 			upload, err := server.Client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(s3test.Bucket), Key: new(t.Name() + "/" + name)})

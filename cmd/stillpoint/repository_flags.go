@@ -20,10 +20,13 @@ ID may be "latest", or @TIME for the newest recovery point or snapshot at or bef
 such as @2027-03-01T14:36:55Z or @now. scheduled@TIME is the snapshot that was scheduled for exactly
 that time, such as midnight.`
 
+const allowPartialHelp = "permit the id of a PARTIAL cut, which may have only a part of some transactions"
+
 // repositoryFlags are the settings with which a command reads a repository.
 type repositoryFlags struct {
 	location, sourceCluster string
 	keyFiles                repository.KeyFiles
+	allowsPartial           bool
 }
 
 func addRepositoryFlags(command *cobra.Command) *repositoryFlags {
@@ -33,6 +36,13 @@ func addRepositoryFlags(command *cobra.Command) *repositoryFlags {
 	command.Flags().StringSliceVar(&f.keyFiles.IdentityFiles, "identity-file", nil, "`file` with age secret keys that decrypt the snapshot (repeatable)")
 	command.Flags().StringSliceVar(&f.keyFiles.PublicKeyFiles, "public-key", nil, "require a signature by an Ed25519 public key in this `file` (repeatable)")
 	return &f
+}
+
+// addCutFlags is addRepositoryFlags for a command that reads the contents of cuts.
+func addCutFlags(command *cobra.Command) *repositoryFlags {
+	f := addRepositoryFlags(command)
+	command.Flags().BoolVar(&f.allowsPartial, "allow-partial", false, allowPartialHelp)
+	return f
 }
 
 // withRepository calls run with the open repository.
@@ -88,14 +98,19 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 			command.PrintErrf("stillpoint: warning: the cluster, or a copy of it, has written under the ids %s; this is %s\n", strings.Join(ids, ", "), manifest.ID)
 		}
 	}
-	if manifest.MayHavePartialTransactions || manifest.IsSalvageCopy() {
-		printPartialWarning(command, manifest.ID)
+	if err := f.checkPartialCut(command, manifest); err != nil {
+		return nil, err
 	}
 	return contents.OpenManifest(command.Context(), source, manifest)
 }
 
-func printPartialWarning(command *cobra.Command, cutID string) {
-	command.PrintErrf("stillpoint: warning: %s was taken after the loss of shards, and may contain partial transactions\n", cutID)
+// checkPartialCut refuses a PARTIAL cut without --allow-partial, and otherwise warns of it.
+func (f *repositoryFlags) checkPartialCut(command *cobra.Command, manifest repository.Manifest) error {
+	if !f.allowsPartial || !manifest.IsPartial() {
+		return manifest.CheckComplete()
+	}
+	command.PrintErrf("stillpoint: warning: %s is PARTIAL, and may contain partial transactions\n", manifest.ID)
+	return nil
 }
 
 // prefixFlags select the keys that a command reads.

@@ -53,6 +53,7 @@ After any failure or Ctrl-C before the switch, the cluster keeps its previous co
 		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
 	flags.BoolVar(&options.request.SkipsSignatureCheck, "allow-unsigned", false, "let a cluster that signs its snapshots restore one without its signature")
 	flags.StringVar(&options.request.SourceCluster, "source-cluster", "", "`id` of the cluster that latest and @TIME refer to, in a shared repository")
+	flags.BoolVar(&options.request.AllowsPartial, "allow-partial", false, allowPartialHelp)
 	flags.BoolVar(&options.request.Replace, "replace", false, "discard the keys that the cluster holds")
 	flags.BoolVar(&options.request.DryRun, "dry-run", false, "read and verify the snapshot, check the nodes' disk space, and change nothing")
 	flags.StringVar((*string)(&options.request.SafetySnapshot), "safety-snapshot", string(restore.SafetyAuto),
@@ -160,7 +161,7 @@ func printRestore(output io.Writer, operation restore.Operation) {
 		return
 	}
 	if operation.HasPartialMark() {
-		_, _ = fmt.Fprintf(output, "Warning: %s was taken after the loss of shards, and may contain partial transactions.\n", operation.SnapshotID)
+		_, _ = fmt.Fprintf(output, "Warning: %s may contain partial transactions. Cuts are PARTIAL until `stillpoint shard recover --confirm-repair`.\n", operation.SnapshotID)
 	}
 	duration := operation.EndTime.Sub(operation.StartTime).Round(time.Millisecond)
 	if operation.Request.DryRun {

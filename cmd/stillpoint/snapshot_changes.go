@@ -22,7 +22,7 @@ before: {"cut_time", "value"} or {"cut_time", "deleted": true}. Bytes and expiry
 		Example: `  stillpoint snapshot changes acct:1 --from 2027-03-01T14:00:00Z --to 2027-03-01T15:00:00Z --repository /backups/payments`,
 		Args:    cobra.ExactArgs(1),
 	}
-	flags, period, decodeKey := addRepositoryFlags(command), addPeriodFlags(command), addKeyEncodingFlag(command)
+	flags, period, decodeKey := addCutFlags(command), addPeriodFlags(command), addKeyEncodingFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, err := decodeKey(arguments[0])
 		if err != nil {
@@ -40,8 +40,8 @@ before: {"cut_time", "value"} or {"cut_time", "deleted": true}. Bytes and expiry
 			if err != nil {
 				return err
 			}
-			printWarning := func(cutID string) { printPartialWarning(command, cutID) }
-			return contents.VisitChanges(command.Context(), source, window.ClusterID, key, from, to, printWarning, func(state contents.KeyState) error {
+			checkPartial := func(manifest repository.Manifest) error { return flags.checkPartialCut(command, manifest) }
+			return contents.VisitChanges(command.Context(), source, window.ClusterID, key, from, to, checkPartial, func(state contents.KeyState) error {
 				_, err := command.OutOrStdout().Write(append(state.AppendJSON(nil), '\n'))
 				return err
 			})
@@ -52,6 +52,14 @@ before: {"cut_time", "value"} or {"cut_time", "deleted": true}. Bytes and expiry
 
 // checkPeriodCoverage warns of each part of a period without recovery points, and fails if it has none.
 func checkPeriodCoverage(command *cobra.Command, window repository.RecoveryWindow, from, to time.Time) error {
+	for _, period := range window.Partial {
+		if window.EarliestTime.IsZero() || period.From.Before(window.EarliestTime) {
+			window.EarliestTime = period.From
+		}
+		if period.To.After(window.LatestTime) {
+			window.LatestTime = period.To
+		}
+	}
 	earliest := window.EarliestTime.Format(time.RFC3339Nano)
 	if to.Before(window.EarliestTime) || from.After(window.LatestTime) {
 		return fmt.Errorf("the period has no recovery point; they cover %s to %s", earliest, window.LatestTime.Format(time.RFC3339Nano))

@@ -88,7 +88,7 @@ func describeUpload(processedBytes, totalBytes int64, remainingSeconds float64) 
 
 func printSnapshotOutcome(output io.Writer, outcome *catalog.Outcome) {
 	_, _ = fmt.Fprintf(output, "snapshot\t%s\nstate\t%s\nattempts\t%d\n", outcome.ID, outcome.State, len(outcome.Attempts))
-	if outcome.State == catalog.StateComplete {
+	if outcome.State.HasCut() {
 		_, _ = fmt.Fprintf(output, "cut time\t%s\nlongest hold\t%.2f ms\nuploaded\t%s\n",
 			outcome.CutTime.Format(time.RFC3339Nano), outcome.MaxHoldMillis, formatBytes(outcome.UploadedBytes))
 	}

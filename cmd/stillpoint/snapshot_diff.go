@@ -28,7 +28,7 @@ array "changes" of one document. Without --exit-code, the exit status is 0 wheth
   stillpoint snapshot diff ID latest --repository /backups/payments --after-repository /backups/drill --ignore-expired --exit-code`,
 		Args: cobra.ExactArgs(2),
 	}
-	flags := &diffFlags{before: addRepositoryFlags(command), prefix: addPrefixFlags(command)}
+	flags := &diffFlags{before: addCutFlags(command), prefix: addPrefixFlags(command)}
 	command.Flags().StringVar(&flags.afterLocation, "after-repository", "", "`location` of the repository with AFTER_ID, if it is another one")
 	command.Flags().BoolVar(&flags.ignoresExpired, "ignore-expired", false, "leave out the removed keys whose expiry time had passed at AFTER_ID")
 	command.Flags().BoolVar(&flags.failsOnDifference, "exit-code", false, "exit with 1 if any key differs")

@@ -46,7 +46,7 @@ they go to stdout, with the file's SHA-256. Output on stdout is complete only if
   stillpoint snapshot dump scheduled@2027-03-01T00:00:00Z --repository /backups/payments --format parquet --output march.parquet --json`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, prefix := addRepositoryFlags(command), addPrefixFlags(command)
+	flags, prefix := addCutFlags(command), addPrefixFlags(command)
 	format := command.Flags().String("format", "jsonl", "output `format`: jsonl, csv or parquet")
 	path := command.Flags().String("output", "", "write to this `file`, which appears only when it is complete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -26,7 +26,7 @@ does not have the key.` + selectorHelp,
   stillpoint snapshot get latest AP8= --base64 --repository /backups/payments --json`,
 		Args: cobra.ExactArgs(2),
 	}
-	flags, decodeKey := addRepositoryFlags(command), addKeyEncodingFlag(command)
+	flags, decodeKey := addCutFlags(command), addKeyEncodingFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, err := decodeKey(arguments[1])
 		if err != nil {

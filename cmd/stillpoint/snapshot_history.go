@@ -59,7 +59,7 @@ func printAttempts(output io.Writer, attempts []catalog.Attempt) {
 		if !attempt.ValidationTime.IsZero() {
 			hold = fmt.Sprintf("%.2f ms", attempt.MaxHoldMillis)
 		}
-		if attempt.State == catalog.StateComplete {
+		if attempt.State.HasCut() {
 			uploaded = formatBytes(attempt.UploadedBytes)
 		} else if attempt.State == catalog.StateRunning && attempt.TotalBytes > 0 {
 			uploaded = describeUpload(attempt.ProcessedBytes, attempt.TotalBytes, attempt.RemainingSeconds)

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +56,7 @@ func runSnapshotList(command *cobra.Command, source *repository.Repository, sour
 			unknownCount++
 		}
 	}
+	listing.Manifests = slices.DeleteFunc(listing.Manifests, repository.Manifest.IsPartial)
 	listed := make([]listedSnapshot, len(listing.Manifests))
 	heads := headCache{}
 	for index, manifest := range listing.Manifests {

@@ -50,7 +50,7 @@ and size of each shard. It reads no piece and needs no decryption key.` + select
 		Example: `  stillpoint snapshot show latest --repository /backups/payments`,
 		Args:    cobra.ExactArgs(1),
 	}
-	flags := addRepositoryFlags(command)
+	flags := addCutFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.withRepository(command, func(source *repository.Repository) error {
 			opened, err := flags.openSnapshot(command, source, arguments[0])

@@ -31,7 +31,7 @@ and the exit status is then 1.` + selectorHelp,
 		Example: `  stillpoint snapshot sum latest --repository /backups/payments --prefix acct:`,
 		Args:    cobra.ExactArgs(1),
 	}
-	flags, prefix := addRepositoryFlags(command), addPrefixFlags(command)
+	flags, prefix := addCutFlags(command), addPrefixFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.withSnapshot(command, arguments[0], func(opened *contents.Snapshot) error { return runSnapshotSum(command, opened, prefix) })
 	}

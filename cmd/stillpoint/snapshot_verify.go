@@ -40,7 +40,7 @@ that the series is. Bytes that snapshots share are read once. Each gap is named,
   stillpoint snapshot verify --from 2027-03-01T00:00:00Z --to 2027-04-01T00:00:00Z --repository /backups/payments`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags, period := addRepositoryFlags(command), addPeriodFlags(command)
+	flags, period := addCutFlags(command), addPeriodFlags(command)
 	interval := command.Flags().Duration("interval", time.Hour, "with --from, the `duration` in which one snapshot is due")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if (len(arguments) == 0) == (period.from == "") || len(arguments) > 0 && (command.Flags().Changed("to") || command.Flags().Changed("interval")) {

@@ -43,11 +43,6 @@ func runPeriodVerification(command *cobra.Command, flags *repositoryFlags, perio
 		if markerErr != nil {
 			report.Problems = append(report.Problems, markerErr.Error())
 		}
-		for _, snapshot := range report.Snapshots {
-			if snapshot.MayHavePartialTransactions {
-				printPartialWarning(command, snapshot.ID)
-			}
-		}
 		result := periodResult{report, len(flags.keyFiles.PublicKeyFiles) > 0}
 		if err := printResult(command, result, result.printText); err != nil {
 			return err

@@ -19,21 +19,24 @@ func newSnapshotWindowCommand() *cobra.Command {
 		Long: `Show the cut times of the oldest and the newest restorable recovery point, and the gaps between
 them. A time inside a gap selects the start of that gap. Points that the scrub has found damaged are left
 out too, but a time among them selects a damaged point, whose restore fails. The exit status is 1 if there
-is no intact recovery point.
+is neither an intact recovery point nor a PARTIAL cut.
 
 No time selects the points that were made while a restore was replacing the data. Each such period is shown
-with the id of its last point.`,
+with the id of its last point. PARTIAL cuts, snapshots included, are also shown apart, with their ids.`,
 		Example: `  stillpoint snapshot window --repository /backups/payments`,
 	}
 	flags := addRepositoryFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.withRepository(command, func(source *repository.Repository) error {
-			window, err := repository.NewSelector(source).ReadRecoveryWindow(command.Context(), flags.sourceCluster)
+			window, err := repository.NewSelector(source).ReadWindowWithPartialSnapshots(command.Context(), flags.sourceCluster)
 			if err != nil {
 				return err
 			}
 			return printResult(command, window, func(output io.Writer) {
-				fmt.Fprintf(output, "Cluster:\t%s\nEarliest:\t%s\nLatest:\t%s\n", window.ClusterID, window.EarliestTime.Format(time.RFC3339Nano), window.LatestTime.Format(time.RFC3339Nano))
+				fmt.Fprintf(output, "Cluster:\t%s\n", window.ClusterID)
+				if !window.LatestTime.IsZero() {
+					fmt.Fprintf(output, "Earliest:\t%s\nLatest:\t%s\n", window.EarliestTime.Format(time.RFC3339Nano), window.LatestTime.Format(time.RFC3339Nano))
+				}
 				for _, gap := range window.Gaps {
 					fmt.Fprintf(output, "Gap:\t%s to %s (%s)\n", gap.From.Format(time.RFC3339Nano), gap.To.Format(time.RFC3339Nano), gap.To.Sub(gap.From).Round(time.Second))
 				}
@@ -42,6 +45,12 @@ with the id of its last point.`,
 				}
 				for _, gap := range window.Damaged {
 					fmt.Fprintf(output, "Damaged:\t%s\n", describeDamagedPeriod(gap))
+				}
+				for _, period := range window.Partial {
+					fmt.Fprintf(output, "PARTIAL:\t%s to %s, cuts %s to %s\n", period.From.Format(time.RFC3339Nano), period.To.Format(time.RFC3339Nano), period.FirstID, period.LastID)
+					for _, id := range period.SnapshotIDs {
+						fmt.Fprintf(output, "PARTIAL snapshot:\t%s\n", id)
+					}
 				}
 				for _, period := range window.Replaced {
 					fmt.Fprintf(output, "During a restore:\t%s to %s, last point %s\n", period.From.Format(time.RFC3339Nano), period.To.Format(time.RFC3339Nano), period.LastID)

@@ -42,13 +42,13 @@ type PeriodReport struct {
 	ReadBytes int64 `json:"read_bytes"`
 }
 
-// PeriodSnapshot is a snapshot of a period. Error is empty if it is intact.
+// PeriodSnapshot is a snapshot of a period. Error is empty if it is intact and COMPLETE.
 type PeriodSnapshot struct {
 	ID           string    `json:"id"`
 	CutTime      time.Time `json:"cut_time"`
 	ManifestHash Hash      `json:"manifest_hash"`
 	Error        string    `json:"error,omitempty"`
-	// MayHavePartialTransactions is that of the manifest.
+	// MayHavePartialTransactions is set if it is PARTIAL.
 	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
 }
 
@@ -90,11 +90,14 @@ func (a Auditor) VerifyPeriod(ctx context.Context, period Period) (PeriodReport,
 		if period.Progress != nil {
 			period.Progress(index, len(manifests))
 		}
-		result := PeriodSnapshot{ID: manifest.ID, CutTime: manifest.CutTime, ManifestHash: manifest.GetLink().Hash, MayHavePartialTransactions: manifest.MayHavePartialTransactions}
+		result := PeriodSnapshot{ID: manifest.ID, CutTime: manifest.CutTime, ManifestHash: manifest.GetLink().Hash, MayHavePartialTransactions: manifest.IsPartial()}
 		if err := verifier.verifySnapshot(ctx, manifest); IsDamage(err) {
 			result.Error = err.Error()
 		} else if err != nil {
 			return PeriodReport{}, fmt.Errorf("snapshot %s: %w", manifest.ID, err)
+		}
+		if manifest.IsPartial() && result.Error == "" {
+			result.Error = "it is not COMPLETE: " + ErrPartial.Error()
 		}
 		report.Snapshots = append(report.Snapshots, result)
 	}
@@ -138,6 +141,9 @@ func (p *PeriodReport) findGaps(period Period, events []Event, listed []Manifest
 	for _, snapshot := range p.Snapshots {
 		start := roundDown(snapshot.CutTime, period.Interval)
 		isCovered[start], reasons[start] = isCovered[start] || snapshot.Error == "", "snapshot "+snapshot.ID+" is damaged"
+		if snapshot.MayHavePartialTransactions {
+			reasons[start] = "snapshot " + snapshot.ID + " is PARTIAL"
+		}
 	}
 	for start := roundUp(period.From, period.Interval); start.Before(period.To); start = start.Add(period.Interval) {
 		gap := PeriodGap{Gap{start, start.Add(period.Interval)}, reasons[start]}

@@ -28,12 +28,19 @@ type Run struct {
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// IsSafety is true if these points are safety snapshots.
 	IsSafety bool `json:"is_safety,omitempty"`
+	// IsPartial is true if these points are PARTIAL.
+	IsPartial bool `json:"is_partial,omitempty"`
 	// IsAdjacent is true if FollowsPoint is, and no point was due in between.
 	IsAdjacent bool `json:"is_adjacent,omitempty"`
 	// GapStartTime is the cut time of the point before a gap that ends at First, even if that point has expired.
 	GapStartTime time.Time `json:"gap_start_time,omitzero"`
 	// HasGaps is true if the run was joined from several, because there were more than maxRunCount.
 	HasGaps bool `json:"has_gaps,omitempty"`
+}
+
+// hasSameFlags reports whether the points of r and other may share a run.
+func (r *Run) hasSameFlags(other Run) bool {
+	return r.IsReplaced == other.IsReplaced && r.IsSafety == other.IsSafety && r.IsPartial == other.IsPartial
 }
 
 func (r *Run) joinRun(next Run) {
@@ -58,7 +65,7 @@ func (s Statement) withoutReplacedRuns() Statement {
 // addPoint adds the cut that s decides to Runs. s.Manifest is still the previous cut.
 func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
 	end := RunEnd{s.Number, manifest.ID, manifest.CutTime}
-	run := Run{First: end, Last: end, IsReplaced: !manifest.isSelectable(), IsSafety: manifest.Kind == KindSafety}
+	run := Run{First: end, Last: end, IsReplaced: !manifest.isSelectable(), IsSafety: manifest.Kind == KindSafety, IsPartial: manifest.IsPartial()}
 	run.FollowsPoint = len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.ID == s.Manifest.ID
 	run.IsAdjacent = run.FollowsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime)
 	// Without a replaced point, nothing else marks the time of a restore.
@@ -66,7 +73,7 @@ func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
 	if run.IsAdjacent {
 		// A failed restore reinstates whole runs, so the replaced points of two generations share none.
 		last := &s.Runs[len(s.Runs)-1]
-		if run.IsReplaced == last.IsReplaced && run.IsSafety == last.IsSafety && (!run.IsReplaced || manifest.Generation == s.Manifest.Generation) {
+		if last.hasSameFlags(run) && (!run.IsReplaced || manifest.Generation == s.Manifest.Generation) {
 			last.joinRun(run)
 			return
 		}
@@ -84,7 +91,7 @@ func (s *Statement) joinClosestRuns() {
 	for index := 1; index < len(s.Runs); index++ {
 		previous, run := s.Runs[index-1], s.Runs[index]
 		gap := run.First.CutTime.Sub(previous.Last.CutTime)
-		if run.FollowsPoint && run.IsReplaced == previous.IsReplaced && run.IsSafety == previous.IsSafety && gap >= 0 && gap < shortestGap {
+		if run.FollowsPoint && previous.hasSameFlags(run) && gap >= 0 && gap < shortestGap {
 			closestIndex, shortestGap = index, gap
 		}
 	}
@@ -286,6 +293,8 @@ type RecoveryWindow struct {
 	Damaged []Gap `json:"damaged,omitempty"`
 	// Replaced has the periods that they leave out because a restore was replacing the data.
 	Replaced []ReplacedPeriod `json:"replaced,omitempty"`
+	// Partial has the periods that they leave out because their cuts are PARTIAL.
+	Partial []PartialPeriod `json:"partial,omitempty"`
 	// Intermittent has the periods with further short gaps, which are too many to list.
 	Intermittent []Gap `json:"intermittent,omitempty"`
 }
@@ -308,6 +317,9 @@ type Gap struct {
 func (s Statement) GetRecoveryWindow() RecoveryWindow {
 	window := RecoveryWindow{ClusterID: s.ClusterID, Gaps: []Gap{}, Damaged: s.DamagedPoints}
 	for index, run := range s.Runs {
+		if run.IsPartial {
+			window.Partial = append(window.Partial, PartialPeriod{From: run.First.CutTime, To: run.Last.CutTime, FirstID: run.First.ID, LastID: run.Last.ID})
+		}
 		if run.IsReplaced && run.IsAdjacent && index > 0 && s.Runs[index-1].IsReplaced {
 			period := &window.Replaced[len(window.Replaced)-1]
 			period.To, period.LastID = run.Last.CutTime, run.Last.ID
@@ -318,7 +330,7 @@ func (s Statement) GetRecoveryWindow() RecoveryWindow {
 		}
 	}
 	// Runs overlap in time if the coordinator's clock stepped back.
-	for index, run := range slices.SortedFunc(slices.Values(s.withoutReplacedRuns().listIntactRuns()), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
+	for index, run := range slices.SortedFunc(slices.Values(s.withoutReplacedRuns().withoutPartialRuns().listIntactRuns()), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
 		if index == 0 {
 			window.EarliestTime = run.First.CutTime
 		} else if run.First.CutTime.After(window.LatestTime) {

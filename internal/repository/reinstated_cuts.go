@@ -41,7 +41,7 @@ func (s *Statement) reinstateCuts(cuts ReinstatedCuts) {
 	runs := s.Runs[:0]
 	for _, run := range s.Runs {
 		run.IsReplaced = run.IsReplaced && (run.IsSafety || !s.ReinstatedCuts.HasNumber(getAttemptNumber(run.Last.ID)))
-		if last := len(runs) - 1; last >= 0 && run.IsAdjacent && !run.IsReplaced && !runs[last].IsReplaced {
+		if last := len(runs) - 1; last >= 0 && run.IsAdjacent && !run.IsReplaced && runs[last].hasSameFlags(run) {
 			runs[last].joinRun(run)
 		} else {
 			runs = append(runs, run)

@@ -132,19 +132,24 @@ type cutSearch struct {
 	mayHaveFailed  map[string]bool
 	limit          time.Time
 	includesPoints bool
+	skipsPartial   bool
 	// head and history belong to the cluster that findNewest searches. history is read back to the best cut so far.
 	head    Statement
 	history *snapshotHistory
 }
 
 func (s cutSearch) isCandidate(manifest Manifest) bool {
-	return s.head.canSelect(manifest) && !manifest.CutTime.After(s.limit)
+	isSkipped := s.skipsPartial && manifest.IsPartial()
+	return !isSkipped && s.head.canSelect(manifest) && !manifest.CutTime.After(s.limit)
 }
 
 func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Manifest, err error) {
 	head, err := s.readHead(ctx, clusterID)
 	if err == nil && (head.Manifest == nil || head.Manifest.CutTime.Before(s.limit)) {
 		err = ignoreError(NewAuditor(s.repository).checkEndNotHidden(ctx, clusterID, head.Number), ErrAccessDenied)
+	}
+	if s.skipsPartial {
+		head = head.withoutPartialRuns()
 	}
 	if err == nil && s.includesPoints {
 		newest, err = s.repository.readPoint(ctx, head.withoutReplacedRuns(), acceptUntil(s.limit))

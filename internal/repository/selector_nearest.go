@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,12 @@ import (
 // ResolveUserSelector is ResolveInSeries with Resolve's refusal of a time that is nearer to the next cut.
 func (s Selector) ResolveUserSelector(ctx context.Context, selector, clusterID string) (Manifest, error) {
 	manifest, err := s.ResolveInSeries(ctx, selector, clusterID)
+	if err := cmp.Or(err, s.checkNotPartial(ctx, selector, manifest)); err != nil {
+		return Manifest{}, err
+	}
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // ResolveInSeries has checked it.
-	if err != nil || !isTime || limit.Equal(maxTime) {
+	if !isTime || limit.Equal(maxTime) {
 		return manifest, err
 	}
 	next, err := s.findNextCutInGap(ctx, manifest, limit)

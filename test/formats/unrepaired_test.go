@@ -2,7 +2,6 @@ package formats
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
@@ -10,7 +9,7 @@ import (
 )
 
 // Release 0.1.0 kept no evidence, so a recovery with a loss from an unknown time has unlisted_until.
-func TestFinalizeMarksTheCutsOfAnUnrepairedReport(t *testing.T) {
+func TestUnrepairedReportKeepsCutsPartialAfterFinalize(t *testing.T) {
 	binary := clustertest.BuildBinary(t)
 	lockCrashDirectory(t)
 	extractArchive(t, filepath.Join("testdata", "0.1.0", crashArchiveName), crashDirectory)
@@ -24,24 +23,21 @@ func TestFinalizeMarksTheCutsOfAnUnrepairedReport(t *testing.T) {
 	if report := clustertest.DecodeJSON[recovery.Report](t, cluster.MustRunAdmin("shard", "recover", "--ignore-repository", "--yes", "--json")); !report.NeedsRepair() {
 		t.Fatalf("report = %+v, expected it to need a repair", report)
 	}
-	if _, err := cluster.RunAdmin(t.Context(), "shard", "recover", "--confirm-repair"); err == nil || !strings.Contains(err.Error(), "upgrade finalize") {
-		t.Errorf("--confirm-repair returned %v, expected a refusal before `upgrade finalize`", err)
-	}
-	expectMark := func(isExpected bool) {
+	expectState := func(expected string) string {
 		t.Helper()
-		output, err := cluster.RunOnRepository(t.Context(), "snapshot", "show", cluster.MustCreateSnapshot().ID, "--json")
-		if mustSucceed(t, err); strings.Contains(string(output), "may_have_partial_transactions") != isExpected {
-			t.Errorf("may_have_partial_transactions = %t, expected %t", !isExpected, isExpected)
+		snapshot, err := cluster.CreateSnapshot(clustertest.NewContext(t))
+		if snapshot.State != expected {
+			t.Fatalf("snapshot = %+v with error %v, expected %s", snapshot, err, expected)
 		}
+		return snapshot.ID
 	}
-	unmarkedID := cluster.MustCreateSnapshot().ID
+	markedID := expectState("PARTIAL")
 	cluster.MustRunAdmin("upgrade", "finalize")
-	expectMark(true)
+	expectState("PARTIAL")
 	cluster.MustRunAdmin("shard", "recover", "--confirm-repair")
 	cluster.MustRunAdmin("upgrade", "finalize")
-	expectMark(false)
-	cluster.MustRunAdmin("restore", cluster.MustCreateSnapshot().ID, "--replace")
-	expectMark(false)
-	cluster.MustRunAdmin("restore", unmarkedID, "--replace")
-	expectMark(true)
+	cluster.MustRunAdmin("restore", expectState("COMPLETE"), "--replace")
+	expectState("COMPLETE")
+	cluster.MustRunAdmin("restore", markedID, "--replace", "--allow-partial")
+	expectState("PARTIAL")
 }

@@ -40,7 +40,7 @@ func TestFallbackToBeforeACutThatAnOlderRecoveryLoadedIsMarked(t *testing.T) {
 	if checkAtomicity(t, r.Cluster, r.lostTags...) == nil {
 		t.Fatal("the transaction is whole or absent, expected the shards of node 5 to fall back to the first snapshot")
 	}
-	r.expectMark(true)
+	r.expectPartialCut(true)
 }
 
 func TestShardThatIsLoadedFromAFencedCutServes(t *testing.T) {

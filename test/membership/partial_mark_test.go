@@ -73,11 +73,9 @@ func (r repeatedLoss) expectListed(name string, isExpected bool) {
 	}
 }
 
-func (r repeatedLoss) expectMark(isExpected bool) {
+func (r repeatedLoss) expectPartialCut(isExpected bool) string {
 	r.t.Helper()
-	if hasPartialTransactionMark(r.t, r.Cluster) != isExpected {
-		r.t.Errorf("may_have_partial_transactions = %t, expected %t", !isExpected, isExpected)
-	}
+	return expectCut(r.t, r.Cluster, isExpected)
 }
 
 func TestRecoveryOfAReplacedGenerationKeepsTheMarkOfTheRestoredCut(t *testing.T) {
@@ -85,7 +83,7 @@ func TestRecoveryOfAReplacedGenerationKeepsTheMarkOfTheRestoredCut(t *testing.T)
 	r := startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
 	mustRecover(t, r.Cluster)
-	r.expectMark(true)
+	partialID := r.expectPartialCut(true)
 	r.loseLargePart(5, "second")
 	r.setFaultPoints(fault.Point{Name: "recovery.redone", Action: fault.ActionFail})
 	recovered := startRecovery(t, r.Cluster)
@@ -93,9 +91,9 @@ func TestRecoveryOfAReplacedGenerationKeepsTheMarkOfTheRestoredCut(t *testing.T)
 		report := mustReadLastReport(t, r.Cluster)
 		return report.HasRedo && !report.IsFinal
 	})
-	r.MustRunAdmin("restore", "latest", "--replace")
+	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
 	r.Must(<-recovered)
-	r.expectMark(true)
+	r.expectPartialCut(true)
 }
 
 func TestSecondRecoveryKeepsTheUnrepairedTransactions(t *testing.T) {
@@ -103,13 +101,13 @@ func TestSecondRecoveryKeepsTheUnrepairedTransactions(t *testing.T) {
 	r := startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
 	mustRecover(t, r.Cluster)
-	r.expectMark(true)
+	r.expectPartialCut(true)
 	killNodes(r.Cluster, 5)
 	mustRecover(t, r.Cluster)
 	r.expectListed("first", true)
 	r.restartFromCopies()
 	r.expectListed("first", true)
-	r.expectMark(true)
+	r.expectPartialCut(true)
 }
 
 func TestRecoveryThatLosesARepairListsItsTransactionAgain(t *testing.T) {
@@ -121,7 +119,7 @@ func TestRecoveryThatLosesARepairListsItsTransactionAgain(t *testing.T) {
 	if node := r.MustListShards()[shard-1].Replicas[0]; node != 5 {
 		r.MustRunAdmin("shard", "move", fmt.Sprint(shard), "--from", fmt.Sprint(node), "--to", "5")
 	}
-	r.expectMark(true)
+	r.expectPartialCut(true)
 	setAtomically(t, r.Cluster, "repaired", r.lostTags[0]+"first")
 	r.MustRunAdmin("shard", "recover", "--confirm-repair")
 	killNodes(r.Cluster, 5)
@@ -130,7 +128,7 @@ func TestRecoveryThatLosesARepairListsItsTransactionAgain(t *testing.T) {
 		t.Fatal("the transaction is whole, expected its repair to be lost")
 	}
 	r.expectListed("first", true)
-	r.expectMark(true)
+	r.expectPartialCut(true)
 }
 
 func TestRecoveryOmitsTheRepairedTransactionsOfAStartFromCopies(t *testing.T) {
@@ -141,9 +139,10 @@ func TestRecoveryOmitsTheRepairedTransactionsOfAStartFromCopies(t *testing.T) {
 	u.MustRunAdmin("shard", "recover", "--confirm-repair")
 	u.MustCreateSnapshot()
 	killNodes(u.Cluster, u.laterNode.ID())
-	if report := mustRecover(t, u.Cluster); len(report.Transactions) > 0 || hasPartialTransactionMark(t, u.Cluster) {
-		t.Errorf("report = %+v, expected no transaction to repair, and no mark", report)
+	if report := mustRecover(t, u.Cluster); len(report.Transactions) > 0 {
+		t.Errorf("report = %+v, expected no transaction to repair", report)
 	}
+	expectCut(t, u.Cluster, false)
 }
 
 func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
@@ -163,7 +162,7 @@ func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
 	waitForStatus(t, r.Cluster, func(status cluster.Status) bool { return status.Sections["restore"] != nil })
 	r.setFaultPoints(finalize)
 	salvage := clustertest.DecodeJSON[restore.Operation](t, <-restored).Salvage
-	if output := r.MustRun("snapshot", "show", "latest", "--json", "--repository", salvage.Repository); !strings.Contains(string(output), "may_have_partial_transactions") {
+	if output := r.MustRun("snapshot", "show", "latest", "--json", "--allow-partial", "--repository", salvage.Repository); !strings.Contains(string(output), "may_have_partial_transactions") {
 		t.Errorf("the salvage copy %+v lacks may_have_partial_transactions", salvage)
 	}
 	r.setFaultPoints()
@@ -171,23 +170,23 @@ func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
 }
 
 // startWithRepairedTransaction returns a marked snapshot with the partial transaction "first", which is then repaired.
-func startWithRepairedTransaction(t *testing.T) (r repeatedLoss, markedID string) {
+func startWithRepairedTransaction(t *testing.T) (r repeatedLoss, partialID string) {
 	r = startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
 	mustRecover(t, r.Cluster)
-	markedID = r.MustCreateSnapshot().ID
+	partialID = r.expectPartialCut(true)
 	setAtomically(t, r.Cluster, "repaired", r.lostTags[0]+"first")
 	r.MustRunAdmin("shard", "recover", "--confirm-repair")
-	return r, markedID
+	return r, partialID
 }
 
 func TestRestoreOfAnEarlierMarkedCutReplacesTheListOfALaterRecovery(t *testing.T) {
 	t.Parallel()
-	r, markedID := startWithRepairedTransaction(t)
+	r, partialID := startWithRepairedTransaction(t)
 	r.MustCreateSnapshot()
 	r.loseLargePart(5, "second")
 	mustRecover(t, r.Cluster)
-	r.MustRunAdmin("restore", markedID, "--replace")
+	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
 	if output := string(r.MustRunAdmin("shard", "recover", "--last-report")); !strings.Contains(output, "A restore has replaced") {
 		t.Errorf("the report does not mention the restore:\n%s", output)
 	}
@@ -196,17 +195,17 @@ func TestRestoreOfAnEarlierMarkedCutReplacesTheListOfALaterRecovery(t *testing.T
 	if report := mustReadLastReport(t, r.Cluster); report.EarlierUnlistedUntil.IsZero() {
 		t.Errorf("report = %+v, expected earlier_unlisted_until for the transaction of the restored cut", report)
 	}
-	r.expectMark(true)
+	r.expectPartialCut(true)
 }
 
 func TestRecoveryAfterTheRestoreOfAnEarlierMarkedCutHasATimeRange(t *testing.T) {
 	t.Parallel()
-	r, markedID := startWithRepairedTransaction(t)
+	r, partialID := startWithRepairedTransaction(t)
 	r.MustCreateSnapshot()
 	r.loseLargePart(5, "second")
 	mustRecover(t, r.Cluster)
 	added := r.MustAddNode()
-	r.MustRunAdmin("restore", markedID, "--replace")
+	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
 	r.MustCreateSnapshot()
 	killNodes(r.Cluster, added.ID())
 	if report := mustRecover(t, r.Cluster); len(report.EarlierTransactions) > 0 || report.EarlierUnlistedUntil.IsZero() {
@@ -216,8 +215,8 @@ func TestRecoveryAfterTheRestoreOfAnEarlierMarkedCutHasATimeRange(t *testing.T) 
 
 func TestRecoveryAfterTheRestoreOfALaterMarkedCutKeepsTheList(t *testing.T) {
 	t.Parallel()
-	r, markedID := startWithRepairedTransaction(t)
-	r.MustRunAdmin("restore", markedID, "--replace")
+	r, partialID := startWithRepairedTransaction(t)
+	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
 	r.MustCreateSnapshot()
 	killNodes(r.Cluster, 5)
 	if report := mustRecover(t, r.Cluster); len(report.EarlierTransactions) != 1 || !report.EarlierUnlistedUntil.IsZero() {
@@ -231,7 +230,7 @@ func TestStartFromCopiesOmitsTheRepairOfReplacedData(t *testing.T) {
 	r.MustRunAdmin("restore", r.MustCreateSnapshot().ID, "--replace")
 	r.restartFromCopies()
 	r.expectListed("first", false)
-	r.expectMark(false)
+	r.expectPartialCut(false)
 }
 
 // startWithMissedRecovery leaves a partial transaction while the voter 3 is down. Node 5 is lost, and nodes 1 and 2 are the other voters.
@@ -277,13 +276,13 @@ func (r repeatedLoss) expectMissedRecovery() {
 			r.t.Errorf("the report has no time range for the recovery that node 3 has missed:\n%s", report)
 		}
 	}
-	r.expectMark(true)
+	r.expectPartialCut(true)
 }
 
 func TestReformedSystemGroupTakesTheMarkFromTheNewestCut(t *testing.T) {
 	t.Parallel()
 	r := startWithMissedRecovery(t)
-	r.expectMark(true)
+	r.expectPartialCut(true)
 	killNodes(r.Cluster, 1, 2, 4)
 	r.expectMissedRecovery()
 }
@@ -299,12 +298,12 @@ func TestRecoveryOfOnlyTheSystemGroupReportsAMissedRecovery(t *testing.T) {
 func TestFallbackToAMarkedCutAfterAMissedRepairIsReported(t *testing.T) {
 	t.Parallel()
 	r := startWithMissedRecovery(t)
-	r.expectMark(true)
+	r.expectPartialCut(true)
 	r.MustRunAdmin("shard", "recover", "--confirm-repair")
 	pattern := filepath.Join(r.Repository, "data", "*", "n*")
 	intactPaths, _ := filepath.Glob(pattern)
 	setAtomically(t, r.Cluster, "repaired", "a", "b") // Both shards get a new piece.
-	r.expectMark(false)
+	r.expectPartialCut(false)
 	paths, _ := filepath.Glob(pattern)
 	for _, path := range paths {
 		if !slices.Contains(intactPaths, path) {

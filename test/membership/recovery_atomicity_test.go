@@ -117,17 +117,10 @@ func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.
 	if report := mustRecover(t, c); len(report.Transactions) != 1 || len(report.CompletedIDs) > 0 {
 		t.Fatalf("report = %+v, expected only the transaction that is too large for a redo", report)
 	}
-	expectMark := func(expected bool) {
-		t.Helper()
-		if actual := hasPartialTransactionMark(t, c); actual != expected {
-			t.Fatalf("may_have_partial_transactions = %t, expected %t", actual, expected)
-		}
-	}
-	expectMark(true)
-	c.MustRunAdmin("restore", "latest", "--replace")
-	expectMark(true)
+	c.MustRunAdmin("restore", expectCut(t, c, true), "--replace", "--allow-partial")
+	expectCut(t, c, true)
 	c.MustRunAdmin("shard", "recover", "--confirm-repair")
-	expectMark(false)
+	expectCut(t, c, false)
 }
 
 // waitForReport returns once shards have been re-formed, or listed for a redo.
@@ -138,11 +131,32 @@ func waitForReport(t *testing.T, c *clustertest.Cluster) {
 	})
 }
 
-// hasPartialTransactionMark takes a snapshot, and reports whether it has may_have_partial_transactions.
-func hasPartialTransactionMark(t *testing.T, c *clustertest.Cluster) bool {
-	output, err := c.RunOnRepository(t.Context(), "snapshot", "show", c.MustCreateSnapshot().ID, "--json")
-	c.Must(err)
-	return clustertest.DecodeJSON[map[string]any](t, output)["may_have_partial_transactions"] != nil
+// createCut takes a snapshot, and checks that its state, its exit status, its manifest and its verification agree.
+func createCut(t *testing.T, c *clustertest.Cluster) (id string, isPartial bool) {
+	t.Helper()
+	snapshot, err := c.CreateSnapshot(clustertest.NewContext(t))
+	if isPartial = snapshot.State == "PARTIAL"; isPartial {
+		requireFailure(t, err, 1, "PARTIAL")
+	} else {
+		c.Must(err)
+	}
+	for command, field := range map[string]string{"show": `"may_have_partial_transactions": true`, "verify": `"has_whole_transactions": false`} {
+		output, err := c.RunOnRepository(t.Context(), "snapshot", command, snapshot.ID, "--allow-partial", "--json")
+		if c.Must(err); strings.Contains(string(output), field) != isPartial {
+			t.Fatalf("snapshot %s of a %s snapshot printed %s", command, snapshot.State, output)
+		}
+	}
+	return snapshot.ID, isPartial
+}
+
+// expectCut takes a snapshot, and returns its id.
+func expectCut(t *testing.T, c *clustertest.Cluster, isPartialExpected bool) string {
+	t.Helper()
+	id, isPartial := createCut(t, c)
+	if isPartial != isPartialExpected {
+		t.Fatalf("snapshot %s is PARTIAL: %t, expected %t", id, isPartial, isPartialExpected)
+	}
+	return id
 }
 
 // setAtomically sets keys to value in a transaction, whose id is the first key, and waits until all shards have logged that.

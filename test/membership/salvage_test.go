@@ -17,7 +17,7 @@ import (
 // dumpSalvageCopy restores the newest snapshot over lost shards.
 func dumpSalvageCopy(t *testing.T, c *clustertest.Cluster) (dump string, salvage restore.Salvage) {
 	salvage = clustertest.DecodeJSON[restore.Operation](t, c.MustRunAdmin("restore", "latest", "--replace", "--json")).Salvage
-	return string(c.MustRun("snapshot", "dump", "latest", "--repository", salvage.Repository)), salvage
+	return string(c.MustRun("snapshot", "dump", "latest", "--allow-partial", "--repository", salvage.Repository)), salvage
 }
 
 func TestSalvageCopyLeavesOutAnUnreadableSurvivor(t *testing.T) {

@@ -90,9 +90,7 @@ func TestStartFromCopiesReportsATransactionThatItCannotComplete(t *testing.T) {
 	if output := string(u.MustRunAdmin("shard", "recover", "--last-report")); !strings.Contains(output, u.keys[0]) {
 		t.Errorf("the report lacks the id %s:\n%s", u.keys[0], output)
 	}
-	if !hasPartialTransactionMark(t, u.Cluster) {
-		t.Error("the next snapshot lacks may_have_partial_transactions")
-	}
+	expectCut(t, u.Cluster, true)
 }
 
 func TestKnownIssueCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {

@@ -56,7 +56,7 @@ func TestRestoreOverALostMajorityKeepsASalvageCopy(t *testing.T) {
 	if len(paths) != 1 {
 		t.Fatalf("salvage copies = %v, expected one", paths)
 	}
-	salvaged, err := (&cluster{repository: paths[0]}).dumpSnapshot("latest", w.Prefix)
+	salvaged, err := decodeDump((&cluster{repository: paths[0]}).runOffline("snapshot", "dump", "latest", "--allow-partial", "--prefix", w.Prefix))
 	requireNoError(t, err)
 	restored, err := c.dumpSnapshot(id, w.Prefix)
 	requireNoError(t, err)

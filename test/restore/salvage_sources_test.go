@@ -33,7 +33,7 @@ func TestSalvageWaitsForASurvivorThatIsUp(t *testing.T) {
 	cluster, snapshotID, survivor := loseOnlyShard(t)
 	cluster.SetFaultPoints(survivor, fault.Point{Name: "restore.member.locate", Action: fault.ActionFail, TriggerLimit: 3})
 	salvage := cluster.mustRestore(snapshotID, "--replace").Salvage
-	output := cluster.MustRun("snapshot", "verify", "latest", "--repository", salvage.Repository, "--json")
+	output := cluster.MustRun("snapshot", "verify", "latest", "--allow-partial", "--repository", salvage.Repository, "--json")
 	if count := clustertest.DecodeJSON[devcluster.Verification](t, output).KeyCount; count != keyCount {
 		t.Fatalf("salvage %+v has %d keys, expected %d", salvage, count, keyCount)
 	}

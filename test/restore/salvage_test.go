@@ -36,7 +36,7 @@ func TestRestoreOverLostShardsSalvagesTheReachableReplicas(t *testing.T) {
 		t.Fatalf("salvage = %+v, expected some but not all shards to be stale, and none missing", salvage)
 	}
 	cluster.expectKeys(snapshotValue)
-	arguments := []string{"snapshot", "dump", "latest", "--repository", salvage.Repository}
+	arguments := []string{"snapshot", "dump", "latest", "--allow-partial", "--repository", salvage.Repository}
 	if _, err := cluster.Run(clustertest.NewContext(t), arguments...); err == nil {
 		t.Error("the salvage copy of an encrypted cluster was read without a key")
 	}
@@ -70,7 +70,7 @@ func TestSalvageRestartsAfterTheCoordinatorFails(t *testing.T) {
 	waitUntilBlocked()
 	cluster.Must(cluster.FindCoordinator().Restart())
 	salvage := cluster.waitForState(operation, restore.StateComplete).Salvage
-	output := cluster.MustRun("snapshot", "verify", "latest", "--repository", salvage.Repository, "--json")
+	output := cluster.MustRun("snapshot", "verify", "latest", "--allow-partial", "--repository", salvage.Repository, "--json")
 	if count := clustertest.DecodeJSON[devcluster.Verification](t, output).KeyCount; count != keyCount {
 		t.Fatalf("salvage %+v has %d keys, expected %d", salvage, count, keyCount)
 	}

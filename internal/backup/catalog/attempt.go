@@ -151,6 +151,9 @@ func (r *attemptRunner) recordAttempt() {
 		r.point = &attempt
 		return
 	}
+	attempt.IsRecoveryPoint = !slices.ContainsFunc(c.Requests, func(request Request) bool {
+		return request.State == StateRunning && !strings.HasPrefix(request.ID, PointRequestPrefix)
+	})
 	c.Attempts = append(c.Attempts, attempt)
 	for index := range c.Requests {
 		if request := &c.Requests[index]; request.State == StateRunning {
@@ -168,7 +171,7 @@ func (r *attemptRunner) recordAttempt() {
 // failIfRecovering reports whether it has failed the attempt.
 func (r *attemptRunner) failIfRecovering() bool {
 	if r.cluster.IsRecovering {
-		r.failAttempt(barrier.Failure{Cause: CauseRecovering, Detail: "`shard recover` has not finished its report"})
+		r.failAttempt(barrier.Failure{Cause: CauseRecovering, Detail: "the transactions of recovered or copied shards are still being completed"})
 	}
 	return r.cluster.IsRecovering
 }
@@ -241,7 +244,7 @@ func (r *attemptRunner) finishExport() {
 	})
 	r.cut = r.describeCut(shards, r.isCutDuringRestore && r.cluster.IsReplacing, hasChanges)
 	isIdlePoint := r.point != nil && !hasChanges && len(r.adopted) == 0
-	isDue := r.cut.IsRecoveryPoint && r.points.isIdlePointDue(r.cut.Manifest.CutTime)
+	isDue := r.cut.IsRecoveryPoint && r.points.isIdlePointDue(&r.cut.Manifest)
 	if isIdlePoint && !isDue {
 		r.points.coverWindow(r.point.CutTime)
 		r.endRun(r.point)
@@ -271,9 +274,11 @@ func (r *attemptRunner) describeCut(shards []repository.Shard, isReplaced, hasCh
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: r.plan.Recipients,
 			MayHavePartialTransactions: r.hasSeenPartialMark, TransactionChecksum: r.coordinator.GetStatus().Checksum, Predecessor: c.findLegacyPredecessor()}}
+	cut.Manifest.MayHavePartialTransactions = cut.Manifest.IsPartial() // Readers of release 0.2 know only this field.
 	for _, request := range c.Requests {
 		switch {
 		case request.LastNumber != attempt.Number || cut.Manifest.Kind == repository.KindSafety:
+		case strings.HasPrefix(request.ID, PointRequestPrefix):
 		case strings.HasPrefix(request.ID, SafetyRequestPrefix):
 			cut.Manifest.Kind, cut.Manifest.IsReplaced = repository.KindSafety, true
 		case request.IsScheduled:
@@ -301,10 +306,11 @@ func (r *attemptRunner) decideCut(decision *Decision) {
 	if r.cut.IsRecoveryPoint {
 		decision.PointTime = attempt.CutTime
 	}
-	if r.point == nil {
+	c.Window.recordCutState(manifest.IsPartial())
+	if manifest.Kind != repository.KindPoint {
 		attempt.UploadedBytes, c.UploadedBytes = c.UploadedBytes, 0
 		decision.Snapshot = &Snapshot{Link: decision.Cut, Number: attempt.Number, CutTime: attempt.CutTime,
-			Kind: manifest.Kind, UploadedBytes: attempt.UploadedBytes, IsReplaced: manifest.IsReplaced}
+			Kind: manifest.Kind, UploadedBytes: attempt.UploadedBytes, IsReplaced: manifest.IsReplaced, IsPartial: manifest.IsPartial()}
 	}
 }
 
@@ -315,11 +321,13 @@ func (r *attemptRunner) completeCut(decision *Decision) {
 	}
 	if decision.Snapshot != nil {
 		r.insertSnapshot(*decision.Snapshot)
-		r.catalog.Schedule.IsMissed = false
+		r.catalog.Schedule.IsMissed = r.catalog.Schedule.IsMissed && decision.Snapshot.IsPartial
 	}
 	if r.step == stepCommitting {
 		r.hasDeferred = false
-		r.finishAttempt(r.getAttempt(), StateComplete)
+		state, reason := describePublishedCut(r.catalog.Window.IsPartial)
+		r.getAttempt().Reason = reason
+		r.finishAttempt(r.getAttempt(), state)
 	}
 }
 

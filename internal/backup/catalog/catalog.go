@@ -41,8 +41,13 @@ const (
 	// StateCommitting means that the decision is recorded and the manifest may not be published yet.
 	StateCommitting State = "COMMITTING"
 	StateComplete   State = "COMPLETE"
-	StateFailed     State = "FAILED"
+	// StatePartial takes the place of StateComplete if the cut may have only a part of some transaction.
+	StatePartial State = "PARTIAL"
+	StateFailed  State = "FAILED"
 )
+
+// HasCut reports whether the attempt has published its cut.
+func (s State) HasCut() bool { return s == StateComplete || s == StatePartial }
 
 // Catalog is the replicated state. Its zero value is that of a new cluster.
 type Catalog struct {
@@ -129,6 +134,8 @@ type Snapshot struct {
 	UploadedBytes int64           `json:"uploaded_bytes,omitempty"`
 	// IsReplaced marks a safety snapshot, or another cut of data that a restore was replacing.
 	IsReplaced bool `json:"is_replaced,omitempty"`
+	// IsPartial is that of the manifest.
+	IsPartial bool `json:"is_partial,omitempty"`
 	// IsLegacy marks a snapshot that version 0.1 took.
 	IsLegacy bool `json:"is_legacy,omitempty"`
 	// IsDamaged keeps a snapshot from being the latest, and exempts it from retention. See also HasLostData.
@@ -159,6 +166,9 @@ type WindowState struct {
 	// IsOutdated is set while the chains do not end at the newest point that a time can select, so that an attempt
 	// without changes does not show that this point is current.
 	IsOutdated bool `json:"is_outdated,omitempty"`
+	// IsPartial is set while the newest cut is PARTIAL. CompleteTime is then the LatestTime from before those cuts.
+	IsPartial    bool      `json:"is_partial,omitempty"`
+	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
 
 // Hold exempts a snapshot from deletion. A snapshot can have one hold for each reason.
@@ -198,6 +208,8 @@ type Attempt struct {
 	Generation  base.Generation `json:"generation"`
 	ShardCount  int             `json:"shard_count"`
 	MemberCount int             `json:"member_count"`
+	// IsRecoveryPoint is set if the attempt serves only requests with PointRequestPrefix.
+	IsRecoveryPoint bool `json:"is_recovery_point,omitempty"`
 	// BaseID is the snapshot or recovery point whose chains this attempt extends.
 	BaseID string `json:"base_id,omitempty"`
 	// Phase is the last phase that the attempt is known to have reached.
@@ -253,6 +265,8 @@ const (
 	InternalRequestPrefix = "internal/"
 	// SafetyRequestPrefix makes a request one for a safety snapshot.
 	SafetyRequestPrefix = InternalRequestPrefix + "safety/"
+	// PointRequestPrefix makes it one for a cut that is no snapshot.
+	PointRequestPrefix = InternalRequestPrefix + "point/"
 )
 
 // Request is one demand for a snapshot. It is served by the attempts FirstNumber to LastNumber,
@@ -337,10 +351,15 @@ func (c *Catalog) hasReplacedData(snapshot Snapshot) bool {
 	return snapshot.IsReplaced && (snapshot.Kind == repository.KindSafety || !c.ReinstatedCuts.HasNumber(snapshot.Number))
 }
 
-// FindLatest returns the snapshot that "latest" stands for.
-func (c *Catalog) FindLatest() (Snapshot, bool) {
+// FindLatest returns the newest COMPLETE snapshot that "latest" can stand for.
+func (c *Catalog) FindLatest() (Snapshot, bool) { return c.findNewestSelectable(false) }
+
+// FindLatestPartial is FindLatest for the PARTIAL snapshots.
+func (c *Catalog) FindLatestPartial() (Snapshot, bool) { return c.findNewestSelectable(true) }
+
+func (c *Catalog) findNewestSelectable(isPartial bool) (Snapshot, bool) {
 	for _, snapshot := range slices.Backward(c.Snapshots) {
-		if !snapshot.IsDamaged && !c.hasReplacedData(snapshot) {
+		if snapshot.IsPartial == isPartial && !snapshot.IsDamaged && !c.hasReplacedData(snapshot) {
 			return snapshot, true
 		}
 	}

@@ -161,13 +161,16 @@ func (d *deleter) advanceCleanup() {
 }
 
 // PlanExpiry returns the search for the points before the recovery window. While points are on and
-// lag, the window stands still, so that an outage expires nothing.
+// lag, the window stands still, so that an outage expires nothing. It also does while cuts are PARTIAL.
 func (m *Manager) PlanExpiry(now Clock) FindExpired { return m.cleanup.planExpiry(now) }
 
 func (d *deleter) planExpiry(now Clock) FindExpired {
 	c, endTime := &d.catalog, now.Wall
 	if c.Settings.RecoveryInterval != 0 && c.Window.CoveredTime.Before(endTime) {
 		endTime = c.Window.CoveredTime
+	}
+	if !c.Window.CompleteTime.IsZero() && c.Window.CompleteTime.Before(endTime) {
+		endTime = c.Window.CompleteTime
 	}
 	return FindExpired{Target: d.stored.GetTarget(), Head: d.stored.Head, Before: endTime.Add(-time.Duration(c.Settings.RecoveryWindow))}
 }

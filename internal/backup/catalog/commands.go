@@ -112,7 +112,7 @@ func (m *Manager) KeepPoint(now Clock, point repository.Manifest, hold Hold, use
 		return nil, err
 	}
 	m.now = now
-	m.insertSnapshot(Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced})
+	m.insertSnapshot(Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced, IsPartial: point.IsPartial()})
 	m.addEvent(repository.Event{Kind: repository.EventSnapshot, Snapshot: point.GetLink(), CutTime: point.CutTime, Point: &point, User: user})
 	return m.AddUserHold(now, hold, user)
 }
@@ -183,14 +183,15 @@ func (m *Manager) SetDamage(now Clock, id, reason string) []Action {
 	m.now, c.Snapshots = now, slices.Clone(c.Snapshots)
 	c.Snapshots[index].IsDamaged, c.Snapshots[index].IsUntrusted = isDamaged, false
 	event := repository.Event{Kind: repository.EventRepair, Snapshot: c.Snapshots[index].Link, CutTime: c.Snapshots[index].CutTime, Reason: reason}
-	outcome := Attempt{State: StateComplete}
+	var outcome Attempt
+	outcome.State, outcome.Reason = describePublishedCut(c.Snapshots[index].IsPartial)
 	if isDamaged {
-		event.Kind, outcome = repository.EventDamage, Attempt{State: StateFailed, Cause: CauseDamaged}
+		event.Kind, outcome = repository.EventDamage, Attempt{State: StateFailed, Cause: CauseDamaged, Reason: truncateText(reason)}
 	}
 	m.addEvent(event)
 	for index := range c.Attempts {
 		if attempt := &c.Attempts[index]; attempt.ID == id {
-			attempt.State, attempt.Cause, attempt.Reason = outcome.State, outcome.Cause, truncateText(reason)
+			attempt.State, attempt.Cause, attempt.Reason = outcome.State, outcome.Cause, outcome.Reason
 		}
 	}
 	return m.advance()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -89,10 +90,11 @@ func (p *pointSchedule) finishPointAttempt(attempt *Attempt) {
 	}
 }
 
-func (p *pointSchedule) isIdlePointDue(cutTime time.Time) bool {
+func (p *pointSchedule) isIdlePointDue(cut *repository.Manifest) bool {
 	c := &p.catalog
+	isOutdated := c.Window.IsOutdated || c.Window.IsPartial != cut.IsPartial()
 	// The tolerance keeps the point from missing its minute by the jitter of the cut time.
-	return c.Window.IsOutdated || cutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second
+	return isOutdated || cut.CutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second
 }
 
 // coverWindow records that nothing had changed by cutTime.

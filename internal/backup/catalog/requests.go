@@ -73,7 +73,7 @@ func (m *Manager) Cancel(now Clock, reason string) (actions []Action, requestCou
 func (q requestQueue) answerRequests(attempt *Attempt) {
 	for index := range q.catalog.Requests {
 		request := &q.catalog.Requests[index]
-		if request.State == StateRunning && request.LastNumber == attempt.Number && (attempt.State == StateComplete || q.isExhausted(request)) {
+		if request.State == StateRunning && request.LastNumber == attempt.Number && (attempt.State.HasCut() || q.isExhausted(request)) {
 			q.answerRequest(request, attempt.State, attempt.Reason)
 		}
 	}

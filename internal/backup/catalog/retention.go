@@ -47,8 +47,8 @@ func (c *Catalog) SelectExpired(retention Retention) []string {
 		isKept[hold.ID] = true
 	}
 	retention.markKept(candidates, isKept)
-	// A cut of data that a restore was replacing must not displace the snapshot that it restores.
-	retention.markKept(slices.DeleteFunc(slices.Clone(candidates), c.hasReplacedData), isKept)
+	// Neither a PARTIAL cut, nor one of data that a restore was replacing, may displace the snapshots that an operator would restore.
+	retention.markKept(slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsPartial || c.hasReplacedData(snapshot) }), isKept)
 	for _, snapshot := range candidates {
 		if !isKept[snapshot.ID] {
 			ids = append(ids, snapshot.ID)

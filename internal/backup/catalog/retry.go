@@ -61,7 +61,7 @@ func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
 	if attempt.State != StateFailed {
 		r.delayCount = 0
 	}
-	if attempt.State == StateComplete || r.catalog.countPendingRequests() == 0 {
+	if attempt.State.HasCut() || r.catalog.countPendingRequests() == 0 {
 		r.backoff = 0
 		return
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -36,7 +37,8 @@ func TestCutIsMarkedIfTheRepairIsConfirmedAfterItsBarrier(t *testing.T) {
 		return cluster
 	}
 	for index, expected := range []bool{true, false} {
-		c.takeSnapshot()
+		c.run(c.manager.Submit(c.now, fmt.Sprint("request-", index), 0))
+		c.runFor(5 * time.Second)
 		if isMarked := c.listCuts()[index].Manifest.MayHavePartialTransactions; isMarked != expected {
 			t.Errorf("cut %d: MayHavePartialTransactions = %v, expected %v", index, isMarked, expected)
 		}

@@ -68,6 +68,8 @@ type Request struct {
 	SafetySnapshot SafetyMode `json:"safety_snapshot,omitempty"`
 	// SkipsSignatureCheck lets a cluster that signs its snapshots restore one without its signature.
 	SkipsSignatureCheck bool `json:"skip_signature_check,omitempty"`
+	// AllowsPartial permits a PARTIAL cut.
+	AllowsPartial bool `json:"allow_partial,omitempty"`
 }
 
 // Plan is what a Request means for the cluster in its current state.
@@ -76,7 +78,7 @@ type Plan struct {
 	ManifestHash repository.Hash `json:"manifest_hash"`
 	CutTime      time.Time       `json:"cut_time"`
 	Repository   string          `json:"repository"`
-	// MayHavePartialTransactions is that of the manifest. Later cuts of the restored data have it too.
+	// MayHavePartialTransactions is set for a PARTIAL cut. Later cuts of the restored data are PARTIAL too.
 	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
 	// TransactionChecksum is the total with which the restored shards start. It is nil without base.FeatureTransactionChecksum.
 	TransactionChecksum *record.Checksum `json:"transaction_checksum,omitempty"`

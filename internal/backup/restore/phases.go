@@ -23,7 +23,7 @@ const (
 	fenceTimeout = 10 * time.Second
 	// serveTimeout bounds the wait for the leaders of the new shards.
 	serveTimeout = time.Minute
-	// minBaseSnapshotBytes is the staged size per node from which a snapshot precedes the fence. The
+	// minBaseSnapshotBytes is the staged size per node from which a cut precedes the fence. The
 	// safety snapshot builds on it, so clients are not refused for the length of a full export.
 	minBaseSnapshotBytes = 64 << 20
 	callTimeout          = 3 * time.Second
@@ -190,7 +190,7 @@ func (o Operation) needsSalvage() bool {
 // takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.
 func takeSnapshot(ctx context.Context, operation Operation, purpose string, create func(context.Context, string, int) (catalog.Outcome, error)) (string, error) {
 	outcome, err := create(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
-	if err == nil && outcome.State != catalog.StateComplete {
+	if err == nil && !outcome.State.HasCut() {
 		err = fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
 	}
 	if err != nil {

@@ -30,7 +30,7 @@ func (c *Coordinator) replanStaging(ctx context.Context, operation *Operation, p
 		return newFailure(fmt.Sprintf("%d nodes were lost before", maxRevision))
 	}
 	request := operation.Request
-	request.SnapshotID = operation.SnapshotID
+	request.SnapshotID, request.AllowsPartial = operation.SnapshotID, true
 	_, current, err := c.planRestore(ctx, request)
 	if err != nil {
 		return fmt.Errorf("%w; the restore cannot continue without it: %w", lost, err)

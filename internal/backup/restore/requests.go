@@ -69,7 +69,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	manifest, err := c.readManifest(ctx, request)
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "%w", err)
-	} else if errors.Is(err, repository.ErrAmbiguous) {
+	} else if errors.Is(err, repository.ErrAmbiguous) || errors.Is(err, repository.ErrPartial) {
 		err = admin.Errorf(admin.ErrConflict, "%w", err)
 	}
 	if err != nil {
@@ -116,6 +116,8 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 
 func (p Plan) checkRequest(request Request) error {
 	switch {
+	case p.MayHavePartialTransactions && !request.AllowsPartial:
+		return admin.Errorf(admin.ErrConflict, "%w", repository.Manifest{ID: p.SnapshotID, MayHavePartialTransactions: true}.CheckComplete())
 	case p.HasKeys && !request.Replace:
 		return errHasKeys
 	case p.UnavailableShardCount > 0 && !request.Replace:

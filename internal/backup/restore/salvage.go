@@ -11,7 +11,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -91,11 +90,6 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	if err != nil {
 		return salvage, err
 	}
-	// A recovery sets the mark of partial transactions only when its report is final.
-	_, isRecovering, err := c.term.Get(cluster.PendingRecoveryKey)
-	if err != nil {
-		return salvage, err
-	}
 	// Objects cannot be overwritten, so each copy has a new directory.
 	current, startTime := c.term.GetTopology(), c.GetWallTime()
 	name := fmt.Sprintf("salvage/%s-restore%d-term%d-%d", current.ClusterID, operation.ID, c.term.GetTerm(), copyNumber)
@@ -128,8 +122,7 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	manifest := repository.Manifest{
 		ID: request.SnapshotID, Generation: request.Generation, ShardCount: len(sources), Recipients: request.Recipients,
 		CutTime: startTime, CutStartTime: operation.StartTime, CutEndTime: c.GetWallTime(),
-		MayHavePartialTransactions: salvage.StaleShardCount+salvage.MissingShardCount > 0 || isRecovering || len(current.GetPendingRedo().Shards) > 0 ||
-			c.term.GetTopology().MayHavePartialTransactions(),
+		MayHavePartialTransactions: true,
 	}
 	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()

@@ -371,7 +371,12 @@ func (c *coordinator) getStatus() Status {
 	if !stored.Scrub.IsBeforeFirstPass {
 		status.LastScrubTime = stored.Scrub.FinishTime
 	}
-	status.SnapshotCount = len(stored.Snapshots) - status.DamagedCount
+	for _, snapshot := range stored.Snapshots {
+		if snapshot.IsPartial && !snapshot.IsDamaged {
+			status.PartialCount++
+		}
+	}
+	status.SnapshotCount = len(stored.Snapshots) - status.DamagedCount - status.PartialCount
 	if len(attempts) > 0 && attempts[len(attempts)-1].CompletionTime.IsZero() {
 		status.RunningID, status.RunningPhase = attempts[len(attempts)-1].ID, attempts[len(attempts)-1].Phase
 	}

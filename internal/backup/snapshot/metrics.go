@@ -37,7 +37,7 @@ var (
 
 func init() {
 	prometheus.MustRegister(catalogCollector{})
-	for _, state := range []catalog.State{catalog.StateComplete, catalog.StateFailed} {
+	for _, state := range []catalog.State{catalog.StateComplete, catalog.StatePartial, catalog.StateFailed} {
 		finishedAttempts.WithLabelValues(string(state))
 		finishedPoints.WithLabelValues(string(state))
 	}
@@ -109,6 +109,10 @@ func reportAttempt(logger *slog.Logger, report *catalog.ReportAttempt) {
 	if attempt.State == catalog.StateFailed {
 		abortedAttempts.WithLabelValues(string(attempt.Cause), strconv.Itoa(int(attempt.Member))).Inc()
 		logger.Warn("snapshot attempt failed", "snapshot", attempt.ID, "phase", attempt.Phase, "cause", attempt.Cause, "reason", attempt.Reason)
+		return
+	}
+	if attempt.State == catalog.StatePartial {
+		logger.Error("snapshot is PARTIAL", "snapshot", attempt.ID, "reason", attempt.Reason)
 		return
 	}
 	duration := attempt.CompletionTime.Sub(attempt.StartTime)

@@ -46,6 +46,9 @@ func resolveID(stored *catalog.Catalog, id string) (string, error) {
 	snapshot, isFound := stored.FindSnapshot(id)
 	if id == repository.Latest {
 		snapshot, isFound = stored.FindLatest()
+		if partial, _ := stored.FindLatestPartial(); partial.Number > snapshot.Number {
+			return "", admin.Errorf(admin.ErrConflict, "the newest snapshot, %s, is PARTIAL, and the last COMPLETE one is %s; choose one by its id", partial.ID, cmp.Or(snapshot.ID, "none"))
+		}
 	}
 	switch series, _, err := repository.ParseID(id); {
 	case isFound:

@@ -16,12 +16,12 @@ import (
 // The methods in this file are those that a restore uses. They work only on the coordinator, and a
 // successor can repeat any that returned cluster.ErrNotCoordinator.
 
-// CreateSnapshot takes a snapshot and waits for the outcome. No client can submit or wait for its request.
+// CreateSnapshot takes a cut that is no snapshot, and waits for the outcome. No client can submit or wait for its request.
 func (s *Service) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
-	return s.createInternalSnapshot(ctx, catalog.InternalRequestPrefix+requestID, maxAttempts)
+	return s.createInternalSnapshot(ctx, catalog.PointRequestPrefix+requestID, maxAttempts)
 }
 
-// CreateSafetySnapshot is CreateSnapshot for the data that a restore replaces. Retention never deletes it.
+// CreateSafetySnapshot takes a snapshot of the data that a restore replaces. Retention never deletes it.
 func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return s.createInternalSnapshot(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
 }

@@ -132,6 +132,8 @@ type Status struct {
 	// SnapshotCount counts the snapshots that can be restored, and DamagedCount those that the scrub has failed.
 	SnapshotCount int `json:"snapshot_count"`
 	DamagedCount  int `json:"damaged_count"`
+	// PartialCount counts the PARTIAL snapshots, which SnapshotCount leaves out.
+	PartialCount int `json:"partial_count"`
 
 	RecoveryInterval  catalog.Duration `json:"recovery_interval"`
 	RecoveryWindow    catalog.Duration `json:"recovery_window"`

@@ -2,6 +2,7 @@ package contents
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -37,12 +38,12 @@ func (k KeyState) AppendJSON(buffer []byte) []byte {
 }
 
 // VisitChanges calls visit, oldest first, for each recovery point from from to to at which key differs
-// from the cut before. Before the oldest cut of the cluster, the key counts as absent. reportPartial gets the first of each
-// run of points that may have partial transactions.
+// from the cut before. Before the oldest cut of the cluster, the key counts as absent. checkPartial gets the first of each
+// run of PARTIAL points, and its error ends the visit.
 func VisitChanges(ctx context.Context, source *repository.Repository, clusterID string, key []byte, from, to time.Time,
-	reportPartial func(cutID string), visit func(KeyState) error,
+	checkPartial func(repository.Manifest) error, visit func(KeyState) error,
 ) error {
-	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, reportPartial: reportPartial, visit: visit}
+	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, checkPartial: checkPartial, visit: visit}
 	baseline, err := repository.NewSelector(source).ResolveInSeries(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
 	if err == nil {
 		reader.previous, err = reader.readState(baseline)
@@ -64,8 +65,8 @@ type changeReader struct {
 	previous KeyState
 	batch    []repository.Manifest
 
-	reportPartial func(cutID string)
-	// isInPartialRun is MayHavePartialTransactions of the last added point.
+	checkPartial func(repository.Manifest) error
+	// isInPartialRun is set if the last added point is PARTIAL.
 	isInPartialRun bool
 }
 
@@ -79,10 +80,12 @@ func (c *changeReader) readState(manifest repository.Manifest) (KeyState, error)
 }
 
 func (c *changeReader) addPoint(manifest repository.Manifest) error {
-	if manifest.MayHavePartialTransactions && !c.isInPartialRun {
-		c.reportPartial(manifest.ID)
+	if manifest.IsPartial() && !c.isInPartialRun {
+		if err := cmp.Or(c.flushBatch(), c.checkPartial(manifest)); err != nil {
+			return err
+		}
 	}
-	c.batch, c.isInPartialRun = append(c.batch, manifest), manifest.MayHavePartialTransactions
+	c.batch, c.isInPartialRun = append(c.batch, manifest), manifest.IsPartial()
 	if len(c.batch) < changesParallelism {
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -144,7 +144,7 @@ func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client
 	if len(o.client.Addresses) > 0 && o.repository.location != "" && o.admin.clusterID == "" {
 		return nil
 	}
-	status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+	status, err := health.StatusRoute.Call(ctx, client, admin.Empty{})
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/importer"
 )
@@ -100,7 +100,7 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer,
 	}
 	ctx, cancel := context.WithTimeout(ctx, importConnectTimeout)
 	defer cancel()
-	status, err := cluster.StatusRoute.Call(ctx, adminClient, admin.Empty{})
+	status, err := health.StatusRoute.Call(ctx, adminClient, admin.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -113,9 +113,9 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer,
 }
 
 // listLiveClientAddresses omits the nodes that are down, whose addresses may now be another cluster's.
-func listLiveClientAddresses(status cluster.Status) (addresses []string) {
+func listLiveClientAddresses(status health.Status) (addresses []string) {
 	for _, node := range status.Nodes {
-		if node.State == cluster.StateUp {
+		if node.State == health.StateUp {
 			addresses = append(addresses, node.ClientAddress)
 		}
 	}

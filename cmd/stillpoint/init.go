@@ -11,7 +11,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -29,7 +30,7 @@ const (
 func init() { registerCommand("", newInitCommand) }
 
 func newInitCommand() *cobra.Command {
-	var request cluster.InitRequest
+	var request membership.InitRequest
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Form a cluster from started servers",
@@ -65,7 +66,7 @@ and wait until every shard serves. Running it again with the same flags changes 
 			return err
 		}
 		defer client.Close()
-		result, err := cluster.InitRoute.Call(command.Context(), client, request)
+		result, err := membership.InitRoute.Call(command.Context(), client, request)
 		if err == nil && result.WasInitialized {
 			err = client.CheckAddressesHaveJoined(command.Context())
 		}
@@ -104,10 +105,10 @@ func checkRepositoryOnNodes(command *cobra.Command, client *admin.Client, timeou
 	defer display.Finish()
 	ctx, deadline := command.Context(), time.Now().Add(timeout)
 	for isTested := false; ; {
-		status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+		status, err := health.StatusRoute.Call(ctx, client, admin.Empty{})
 		var downIDs []base.NodeID
 		for _, node := range status.Nodes {
-			if node.State == cluster.StateDown && !node.IsLeaving() {
+			if node.State == health.StateDown && !node.IsLeaving() {
 				downIDs = append(downIDs, node.ID)
 			}
 		}
@@ -135,7 +136,7 @@ func waitUntilServing(command *cobra.Command, client *admin.Client) error {
 	ctx, cancel := context.WithTimeout(command.Context(), firstServiceTimeout)
 	defer cancel()
 	for unavailableTime := time.Now(); ; {
-		status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+		status, err := health.StatusRoute.Call(ctx, client, admin.Empty{})
 		switch {
 		case err != nil:
 		case status.UnavailableShardCount > 0:

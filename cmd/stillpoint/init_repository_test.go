@@ -12,22 +12,22 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
 // runRepositoryCheck runs checkRepositoryOnNodes against a server whose status has the result of listNodes.
-func runRepositoryCheck(t *testing.T, timeout time.Duration, listNodes func(checkCount int32) []cluster.NodeStatus) (untestedIDs []base.NodeID, checkCount int32) {
+func runRepositoryCheck(t *testing.T, timeout time.Duration, listNodes func(checkCount int32) []health.NodeStatus) (untestedIDs []base.NodeID, checkCount int32) {
 	var checkCounter atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var status cluster.Status
+		var status health.Status
 		switch request.URL.Path {
 		case "/healthz":
 			_, _ = io.WriteString(writer, "ok\n")
 			return
 		case snapshot.CheckRepositoryRoute.Path:
 			checkCounter.Add(1)
-		case cluster.StatusRoute.Path:
+		case health.StatusRoute.Path:
 			status.Nodes = listNodes(checkCounter.Load())
 		}
 		writer.Header().Set("Content-Type", "application/json")
@@ -52,9 +52,9 @@ func runRepositoryCheck(t *testing.T, timeout time.Duration, listNodes func(chec
 func TestInitRepeatsARepositoryCheckThatSkippedANode(t *testing.T) {
 	// The node is down from the first check on, for two status requests.
 	var statusCount atomic.Int32
-	untestedIDs, checkCount := runRepositoryCheck(t, downNodeTimeout, func(checkCount int32) []cluster.NodeStatus {
+	untestedIDs, checkCount := runRepositoryCheck(t, downNodeTimeout, func(checkCount int32) []health.NodeStatus {
 		if checkCount > 0 && statusCount.Add(1) <= 2 {
-			return []cluster.NodeStatus{{State: cluster.StateDown}}
+			return []health.NodeStatus{{State: health.StateDown}}
 		}
 		return nil
 	})
@@ -64,13 +64,13 @@ func TestInitRepeatsARepositoryCheckThatSkippedANode(t *testing.T) {
 }
 
 func TestInitReportsEachNodeThatIsDownAndMayReturn(t *testing.T) {
-	untestedIDs, _ := runRepositoryCheck(t, 0, func(int32) []cluster.NodeStatus {
-		return []cluster.NodeStatus{
-			{ID: 1, State: cluster.StateUp, Mode: "ACTIVE"},
-			{ID: 2, State: cluster.StateDown, Mode: "ACTIVE"},
-			{ID: 3, State: cluster.StateDown, Mode: "DRAINED"},
-			{ID: 4, State: cluster.StateDown, Mode: "REPLACED"},
-			{ID: 5, State: cluster.StateDown, Mode: "LOST"},
+	untestedIDs, _ := runRepositoryCheck(t, 0, func(int32) []health.NodeStatus {
+		return []health.NodeStatus{
+			{ID: 1, State: health.StateUp, Mode: "ACTIVE"},
+			{ID: 2, State: health.StateDown, Mode: "ACTIVE"},
+			{ID: 3, State: health.StateDown, Mode: "DRAINED"},
+			{ID: 4, State: health.StateDown, Mode: "REPLACED"},
+			{ID: 5, State: health.StateDown, Mode: "LOST"},
 		}
 	})
 	if expected := []base.NodeID{2, 3}; !slices.Equal(untestedIDs, expected) {

@@ -3,13 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 )
 
 func init() { registerCommand("node", newNodeDrainCommand) }
 
 func newNodeDrainCommand() *cobra.Command {
-	var request cluster.NodeRequest
+	var request membership.NodeRequest
 	command := &cobra.Command{
 		Use:   "drain [NODE_ID]",
 		Short: "Move leaders and replicas off a node before maintenance",
@@ -29,7 +29,7 @@ The command fails if stopping the node would cost a shard its majority.`,
 		if err != nil {
 			return err
 		}
-		return runOperation(command, connection, cluster.DrainNodeRoute, request, subject+" is drained.")
+		return runOperation(command, connection, membership.DrainNodeRoute, request, subject+" is drained.")
 	}
 	return command
 }

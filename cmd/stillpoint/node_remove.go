@@ -3,13 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 )
 
 func init() { registerCommand("node", newNodeRemoveCommand) }
 
 func newNodeRemoveCommand() *cobra.Command {
-	var request cluster.NodeRequest
+	var request membership.NodeRequest
 	command := &cobra.Command{
 		Use:   "remove NODE_ID",
 		Short: "Remove a node from the cluster for good",
@@ -26,7 +26,7 @@ directory and, unless another node uses it, its certificate.`,
 		if err != nil {
 			return err
 		}
-		return runOperation(command, connection, cluster.RemoveNodeRoute, request, subject+" is removed.")
+		return runOperation(command, connection, membership.RemoveNodeRoute, request, subject+" is removed.")
 	}
 	return command
 }

@@ -3,13 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 )
 
 func init() { registerCommand("node", newNodeUndrainCommand) }
 
 func newNodeUndrainCommand() *cobra.Command {
-	var request cluster.NodeRequest
+	var request membership.NodeRequest
 	command := &cobra.Command{
 		Use:   "undrain [NODE_ID]",
 		Short: "Let a drained node store and lead shards again",
@@ -25,7 +25,7 @@ Shards return in the background.`,
 		if err != nil {
 			return err
 		}
-		return runOperation(command, connection, cluster.UndrainNodeRoute, request, subject+" is active.")
+		return runOperation(command, connection, membership.UndrainNodeRoute, request, subject+" is active.")
 	}
 	return command
 }

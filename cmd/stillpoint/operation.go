@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -18,7 +18,7 @@ import (
 const stalledOperationTimeout = 30 * time.Second
 
 // runOperation repeats request until the cluster has carried it out, and then prints summary.
-func runOperation[Request any](command *cobra.Command, connection *adminFlags, route admin.Route[Request, cluster.Progress], request Request, summary string) error {
+func runOperation[Request any](command *cobra.Command, connection *adminFlags, route admin.Route[Request, membership.Progress], request Request, summary string) error {
 	client, err := connection.newClient()
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func parseNodeID(text string) (base.NodeID, error) {
 }
 
 // buildNodeRequest completes request with a new request id and, unless it has a zone, the node in arguments.
-func buildNodeRequest(request cluster.NodeRequest, arguments []string) (_ cluster.NodeRequest, subject string, err error) {
+func buildNodeRequest(request membership.NodeRequest, arguments []string) (_ membership.NodeRequest, subject string, err error) {
 	request.RequestID = rand.Text()
 	if (request.Zone == "") == (len(arguments) == 0) {
 		return request, "", newUsageError("give either NODE_ID or --zone")

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -25,7 +25,7 @@ func newShardListCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		shards, err := cluster.ListShardsRoute.Call(command.Context(), client, admin.Empty{})
+		shards, err := health.ListShardsRoute.Call(command.Context(), client, admin.Empty{})
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 )
 
 func init() { registerCommand("shard", newShardMoveCommand) }
@@ -33,8 +33,8 @@ until the move is done. The balancer leaves the shard in place until a node join
 		if *from == 0 || *to == 0 {
 			return newUsageError("--from and --to are required")
 		}
-		request := cluster.MoveRequest{RequestID: rand.Text(), Shard: base.ShardID(shard), From: base.NodeID(*from), To: base.NodeID(*to)}
-		return runOperation(command, connection, cluster.MoveShardRoute, request, fmt.Sprintf("Shard %d has moved from node %d to node %d.", shard, *from, *to))
+		request := membership.MoveRequest{RequestID: rand.Text(), Shard: base.ShardID(shard), From: base.NodeID(*from), To: base.NodeID(*to)}
+		return runOperation(command, connection, membership.MoveShardRoute, request, fmt.Sprintf("Shard %d has moved from node %d to node %d.", shard, *from, *to))
 	}
 	return command
 }

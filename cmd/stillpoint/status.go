@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		status, err := cluster.StatusRoute.Call(command.Context(), client, admin.Empty{})
+		status, err := health.StatusRoute.Call(command.Context(), client, admin.Empty{})
 		if err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printStatus(output io.Writer, status cluster.Status) {
+func printStatus(output io.Writer, status health.Status) {
 	_, _ = fmt.Fprintf(output, "Cluster\t%s, generation %d\n", status.ClusterID, status.Generation)
 	_, _ = fmt.Fprintf(output, "Health\t%s\n", describeHealth(status))
 	if status.ZoneDependentShardCount > 0 {
@@ -83,7 +83,7 @@ func printStatus(output io.Writer, status cluster.Status) {
 	}
 }
 
-func describeHealth(status cluster.Status) string {
+func describeHealth(status health.Status) string {
 	switch {
 	case status.UnavailableShardCount > 0:
 		return fmt.Sprintf("%d shards are unavailable", status.UnavailableShardCount)
@@ -99,7 +99,7 @@ func describeHealth(status cluster.Status) string {
 	return "every replica can take writes"
 }
 
-func describeProblems(node cluster.NodeStatus) string {
+func describeProblems(node health.NodeStatus) string {
 	var problems []string
 	if len(node.AwaitedNodes) > 0 {
 		problems = append(problems, fmt.Sprintf("waits for nodes %v to confirm its disk", node.AwaitedNodes))
@@ -116,7 +116,7 @@ func describeProblems(node cluster.NodeStatus) string {
 	if len(node.UnreachableNodes) > 0 {
 		problems = append(problems, fmt.Sprintf("cannot reach nodes %v", node.UnreachableNodes))
 	}
-	if node.LaggingReplicaCount > 0 && node.State == cluster.StateUp {
+	if node.LaggingReplicaCount > 0 && node.State == health.StateUp {
 		problems = append(problems, fmt.Sprintf("%d replicas cannot take writes", node.LaggingReplicaCount))
 	}
 	return strings.Join(problems, "; ")

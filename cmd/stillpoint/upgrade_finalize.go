@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 )
 
 func init() { registerCommand("upgrade", newUpgradeFinalizeCommand) }
@@ -22,8 +22,8 @@ supports that version. Before this command, nodes can return to the previous rel
 	}
 	connection := addAdminFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		request := cluster.FinalizeRequest{ClusterVersion: base.MaxClusterVersion}
-		if _, err := callAdminRoute(command, connection, cluster.FinalizeRoute, request); err != nil {
+		request := membership.FinalizeRequest{ClusterVersion: base.MaxClusterVersion}
+		if _, err := callAdminRoute(command, connection, membership.FinalizeRoute, request); err != nil {
 			return err
 		}
 		return printResult(command, request, func(output io.Writer) {

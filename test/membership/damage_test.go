@@ -15,7 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -120,7 +120,7 @@ func TestRecoverySavesTheKeysOfADamagedSurvivor(t *testing.T) {
 				return strings.Contains(survivor.ReadLogTail(100), "apply index")
 			})
 			c.Must(client.Close())
-			waitForStatus(t, c, func(status cluster.Status) bool { return status.UnavailableShardCount == 1 })
+			waitForStatus(t, c, func(status health.Status) bool { return status.UnavailableShardCount == 1 })
 
 			report := mustRecover(t, c)
 			if len(report.Shards) != 1 {

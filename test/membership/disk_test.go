@@ -13,7 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -154,7 +154,7 @@ func TestReturningVolumeCancelsTheReplacement(t *testing.T) {
 	c.Must(node.Wipe())
 	c.Must(node.Start())
 	_ = writes.stop()
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return findNode(status, 3).Mode == "REPLACED" && status.UnavailableShardCount > 0
 	})
 	c.MustRunAdmin("node", "drain", "4")
@@ -174,7 +174,7 @@ func TestQuarantineKeepsTheLastCopyOfAShard(t *testing.T) {
 	c.Must(flipBytes(filepath.Join(node.DataDirectory, "current", "topology"), 20))
 	c.Must(node.Start())
 	// The new node has acted on the topology once it has replaced its predecessor as a voter.
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return slices.Contains(status.SystemVoters, 4) && status.MovingShardCount == 0 && status.UnavailableShardCount > 0
 	})
 	c.Must(node.Terminate())
@@ -223,7 +223,7 @@ func TestReplicaIsCreatedAgainAfterAFailedErasure(t *testing.T) {
 		// The restart of the receiver can fail the command, which does not undo the move.
 		_, _ = c.RunAdmin(t.Context(), "shard", "move", formatID(shard), "--from", formatID(other.ID()), "--to", formatID(node.ID()))
 	}()
-	waitForStatus(t, c, func(status cluster.Status) bool { return status.MovingShardCount > 0 })
+	waitForStatus(t, c, func(status health.Status) bool { return status.MovingShardCount > 0 })
 	_, err := admin.SetFaults.Call(t.Context(), newAdminClient(t, c, node), fault.Plan{Links: []fault.Link{{Peer: other.ID(), DropPercent: 100}}})
 	c.Must(err)
 	waitForLog(t, node, "cannot update the local replicas")

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -15,7 +15,7 @@ func assignThreeZones(index int) []string { return []string{"--zone", string("ab
 func TestClusterWithTwoReplicasIsNotHealthy(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 2})
-	waitForStatus(t, c, func(status cluster.Status) bool { return isSettled(status) && !status.IsSystemGroupUnderReplicated })
+	waitForStatus(t, c, func(status health.Status) bool { return isSettled(status) && !status.IsSystemGroupUnderReplicated })
 	_, err := c.RunAdmin(t.Context(), "status", "--check")
 	requireFailure(t, err, 1, "the cluster is not healthy")
 }
@@ -25,7 +25,7 @@ func TestZoneCheckDoesNotCountADeadNode(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 6, ServerArguments: assignThreeZones})
 	dead := c.Nodes()[5]
 	dead.Kill()
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, dead.ID()).State == cluster.StateDown })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, dead.ID()).State == health.StateDown })
 	for _, command := range []string{"drain", "remove"} {
 		_, err := c.RunAdmin(t.Context(), "node", command, formatID(c.Nodes()[2].ID()))
 		requireFailure(t, err, 1, "one zone would hold the majority")
@@ -38,7 +38,7 @@ func TestFourNodesKeepThreeSystemVoters(t *testing.T) {
 	nodes := c.Nodes()
 	nodes[4].ExpectExit()
 	c.MustRunAdmin("node", "remove", formatID(nodes[4].ID()))
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return status.IsHealthy && len(status.SystemVoters) == 3 && !status.IsSystemGroupZoneDependent
 	})
 	c.MustRunAdmin("node", "drain", formatID(nodes[3].ID()))

@@ -8,7 +8,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -28,7 +28,7 @@ func TestNodeWithAHungLogIsNotHealthyAndBlocksDrains(t *testing.T) {
 	writes, hung, other := startLoad(t, c), c.Nodes()[2], c.Nodes()[1]
 	waitUntilChecked(t, c)
 	c.SetFaultPoints(hung, fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep})
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return status.UnderReplicatedShardCount == status.ShardCount && findNode(status, hung.ID()).LaggingReplicaCount == status.ShardCount
 	})
 	_, err := c.RunAdmin(t.Context(), "status", "--check")
@@ -60,7 +60,7 @@ func TestRemovalDoesNotPutMajoritiesIntoOneZone(t *testing.T) {
 	requireFailure(t, err, 1, `add a node to zone "zone-3"`)
 	c.FindNode(3).ExpectExit()
 	c.MustRunAdmin("node", "remove", "3", "--force")
-	waitForStatus(t, c, func(status cluster.Status) bool { return status.ZoneDependentShardCount == status.ShardCount })
+	waitForStatus(t, c, func(status health.Status) bool { return status.ZoneDependentShardCount == status.ShardCount })
 }
 
 func TestDeadLinkIsReportedAndRoutedAround(t *testing.T) {
@@ -85,15 +85,15 @@ func TestDeadLinkIsReportedAndRoutedAround(t *testing.T) {
 				clustertest.WaitUntil(t, func() error { return client.Do(t.Context(), command...).Err() })
 			}
 			expected := []topology.Link{{min(ends[0].ID(), ends[1].ID()), max(ends[0].ID(), ends[1].ID())}}
-			waitForStatus(t, c, func(status cluster.Status) bool {
-				return !status.IsHealthy && slices.Equal(status.DeadLinks, expected) && findNode(status, ends[1].ID()).State == cluster.StateUp
+			waitForStatus(t, c, func(status health.Status) bool {
+				return !status.IsHealthy && slices.Equal(status.DeadLinks, expected) && findNode(status, ends[1].ID()).State == health.StateUp
 			})
 			c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
 			if value, err := client.Get(t.Context(), "key:0").Int(); value != 40 {
 				t.Errorf("key:0 = %d, %v; expected 40", value, err)
 			}
 			c.SetFaultPoints(ends[0])
-			waitForStatus(t, c, func(status cluster.Status) bool {
+			waitForStatus(t, c, func(status health.Status) bool {
 				return status.IsHealthy && findNode(status, ends[0].ID()).LeaderCount > 0 && findNode(status, ends[1].ID()).LeaderCount > 0
 			})
 		})

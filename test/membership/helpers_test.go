@@ -17,7 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -113,19 +113,19 @@ func rebuildAfter(delay string) func(int) []string {
 
 func formatID[ID base.NodeID | base.ShardID](id ID) string { return strconv.Itoa(int(id)) }
 
-func getStatus(t *testing.T, c *clustertest.Cluster) cluster.Status {
+func getStatus(t *testing.T, c *clustertest.Cluster) health.Status {
 	t.Helper()
-	return waitForStatus(t, c, func(cluster.Status) bool { return true })
+	return waitForStatus(t, c, func(health.Status) bool { return true })
 }
 
-func waitForStatus(t *testing.T, c *clustertest.Cluster, isExpected func(cluster.Status) bool) (status cluster.Status) {
+func waitForStatus(t *testing.T, c *clustertest.Cluster, isExpected func(health.Status) bool) (status health.Status) {
 	t.Helper()
 	clustertest.WaitUntil(t, func() error {
 		output, err := c.RunAdmin(t.Context(), "status", "--json")
 		if err != nil {
 			return err
 		}
-		status = clustertest.DecodeJSON[cluster.Status](t, output)
+		status = clustertest.DecodeJSON[health.Status](t, output)
 		if !isExpected(status) {
 			return fmt.Errorf("unexpected status %s", output)
 		}
@@ -135,24 +135,24 @@ func waitForStatus(t *testing.T, c *clustertest.Cluster, isExpected func(cluster
 }
 
 // isSettled reports whether every shard serves from all of its replicas, and none is moving.
-func isSettled(status cluster.Status) bool {
+func isSettled(status health.Status) bool {
 	return status.UnavailableShardCount+status.UnderReplicatedShardCount+status.MovingShardCount == 0
 }
 
 // findNode returns the status of id, which is zero if the cluster has no such node.
-func findNode(status cluster.Status, id base.NodeID) cluster.NodeStatus {
+func findNode(status health.Status, id base.NodeID) health.NodeStatus {
 	for _, node := range status.Nodes {
 		if node.ID == id {
 			return node
 		}
 	}
-	return cluster.NodeStatus{}
+	return health.NodeStatus{}
 }
 
 // waitUntilReplaced waits until the cluster has nodeCount nodes again, without oldID.
-func waitUntilReplaced(t *testing.T, c *clustertest.Cluster, oldID base.NodeID, nodeCount int) cluster.Status {
+func waitUntilReplaced(t *testing.T, c *clustertest.Cluster, oldID base.NodeID, nodeCount int) health.Status {
 	t.Helper()
-	return waitForStatus(t, c, func(status cluster.Status) bool {
+	return waitForStatus(t, c, func(status health.Status) bool {
 		return isSettled(status) && len(status.Nodes) == nodeCount && findNode(status, oldID).ID == 0
 	})
 }

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -34,7 +35,7 @@ func TestConcurrentInitsFormOneCluster(t *testing.T) {
 	status, foundingCount := getStatus(t, c), 0
 	for index, output := range outputs {
 		c.Must(errs[index])
-		result := clustertest.DecodeJSON[cluster.InitResult](t, output)
+		result := clustertest.DecodeJSON[membership.InitResult](t, output)
 		if result.ClusterID != status.ClusterID || result.NodeCount != 5 {
 			t.Errorf("init at node %d returned %+v, expected cluster %s with 5 nodes", index, result, status.ClusterID)
 		}
@@ -60,7 +61,7 @@ func TestInitFindsServersThroughAChainOfJoinAddresses(t *testing.T) {
 	c.Must(c.StartNodes())
 	_, err := runInit(t, c, nodes[2], "--shards", "4")
 	c.Must(err)
-	waitForStatus(t, c, func(status cluster.Status) bool { return isSettled(status) && len(status.Nodes) == 4 })
+	waitForStatus(t, c, func(status health.Status) bool { return isSettled(status) && len(status.Nodes) == 4 })
 }
 
 func TestClusterFormsAfterAllNodesCrashDuringInit(t *testing.T) {
@@ -76,7 +77,7 @@ func TestClusterFormsAfterAllNodesCrashDuringInit(t *testing.T) {
 	c.Must(c.StartNodes())
 	output, err := runInit(t, c, c.Nodes()[2], "--shards", "8")
 	c.Must(err)
-	if result := clustertest.DecodeJSON[cluster.InitResult](t, output); !result.WasInitialized || result.NodeCount != 3 {
+	if result := clustertest.DecodeJSON[membership.InitResult](t, output); !result.WasInitialized || result.NodeCount != 3 {
 		t.Errorf("second init returned %+v, expected the first cluster with 3 nodes", result)
 	}
 	<-done

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -36,9 +36,9 @@ func restoreOverLastCopies(t *testing.T) (*clustertest.Cluster, []*devcluster.No
 	})
 	killNodes(c, replicas[1:]...)
 	c.Must(survivor.Start())
-	waitForStatus(t, c, func(status cluster.Status) bool {
-		return findNode(status, replicas[0]).State == cluster.StateUp &&
-			findNode(status, replicas[1]).State == cluster.StateDown && findNode(status, replicas[2]).State == cluster.StateDown
+	waitForStatus(t, c, func(status health.Status) bool {
+		return findNode(status, replicas[0]).State == health.StateUp &&
+			findNode(status, replicas[1]).State == health.StateDown && findNode(status, replicas[2]).State == health.StateDown
 	})
 	c.MustRunAdmin("restore", snapshot.ID, "--replace")
 	return c, holders

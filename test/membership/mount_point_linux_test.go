@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -66,7 +66,7 @@ func TestServerWithoutItsVolumeDisplacesNoNode(t *testing.T) {
 	startWithVolume := func() {
 		t.Helper()
 		c.Must(restartOnVolume(node, volume))
-		waitForStatus(t, c, func(status cluster.Status) bool {
+		waitForStatus(t, c, func(status health.Status) bool {
 			return status.IsHealthy && len(status.Nodes) == 4 && status.Nodes[3].ID == 4
 		})
 	}

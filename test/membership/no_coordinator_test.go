@@ -9,7 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -44,7 +44,7 @@ func TestRedirectNamesALeaderThatReturnedWithoutACoordinator(t *testing.T) {
 	returning := []*devcluster.Node{c.FindNode(others[0]), c.FindNode(others[1])}
 	for _, id := range others[:3] {
 		c.Must(c.FindNode(id).Terminate())
-		waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, id).State == cluster.StateDown })
+		waitForStatus(t, c, func(status health.Status) bool { return findNode(status, id).State == health.StateDown })
 	}
 	clustertest.WaitUntil(t, func() error {
 		if err := setOnNode(t, c.FindNode(others[3]), "key"); !strings.Contains(fmt.Sprint(err), "0 of 3 replicas") {

@@ -12,7 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -36,7 +36,7 @@ func startForRepeatedLoss(t *testing.T) repeatedLoss {
 
 // loseLargePart commits the transaction healthyTag+name, which is too large for a redo, and kills the node of its other part.
 func (r repeatedLoss) loseLargePart(node base.NodeID, name string) {
-	waitForStatus(r.t, r.Cluster, func(status cluster.Status) bool { return status.MovingShardCount == 0 })
+	waitForStatus(r.t, r.Cluster, func(status health.Status) bool { return status.MovingShardCount == 0 })
 	setAtomically(r.t, r.Cluster, strings.Repeat("x", 1<<20), r.healthyTag+name, findHashTag(r.Cluster, node)+name)
 	killNodes(r.Cluster, node)
 }
@@ -159,7 +159,7 @@ func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
 		output, _ := r.RunAdmin(t.Context(), "restore", "latest", "--replace", "--json")
 		restored <- output
 	}()
-	waitForStatus(t, r.Cluster, func(status cluster.Status) bool { return status.Sections["restore"] != nil })
+	waitForStatus(t, r.Cluster, func(status health.Status) bool { return status.Sections["restore"] != nil })
 	r.setFaultPoints(finalize)
 	salvage := clustertest.DecodeJSON[restore.Operation](t, <-restored).Salvage
 	if output := r.MustRun("snapshot", "show", "latest", "--json", "--allow-partial", "--repository", salvage.Repository); !strings.Contains(string(output), "may_have_partial_transactions") {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -18,8 +18,8 @@ func TestJoiningNodesReceiveShardsAndVotes(t *testing.T) {
 	writes := startLoad(t, c)
 	c.MustAddNode()
 	c.MustAddNode()
-	waitForStatus(t, c, func(status cluster.Status) bool {
-		return isSettled(status) && len(status.SystemVoters) == 5 && !slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
+		return isSettled(status) && len(status.SystemVoters) == 5 && !slices.ContainsFunc(status.Nodes, func(node health.NodeStatus) bool {
 			return node.ReplicaCount < 16 || node.ReplicaCount > 20 || node.LeaderCount < 5 || node.LeaderCount > 7
 		})
 	})
@@ -90,7 +90,7 @@ func TestDrainEmptiesANodeUntilUndrained(t *testing.T) {
 		t.Fatalf("status = %+v, expected node %d to have no replica", status, id)
 	}
 	c.MustRunAdmin("node", "undrain", formatID(id))
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return isSettled(status) && findNode(status, id).ReplicaCount >= 11 && findNode(status, id).LeaderCount >= 3
 	})
 	writes.verify()
@@ -135,15 +135,15 @@ func TestDeadVotersAndReplicasAreRebuilt(t *testing.T) {
 	original := getStatus(t, c).SystemVoters
 	for _, id := range original[:3] {
 		c.FindNode(id).Kill()
-		waitForStatus(t, c, func(status cluster.Status) bool {
-			return isSettled(status) && findNode(status, id).State == cluster.StateDown && findNode(status, id).ReplicaCount == 0 &&
+		waitForStatus(t, c, func(status health.Status) bool {
+			return isSettled(status) && findNode(status, id).State == health.StateDown && findNode(status, id).ReplicaCount == 0 &&
 				len(status.SystemVoters) == 5 && !slices.Contains(status.SystemVoters, id)
 		})
 		writes.waitForWrites()
 	}
 	// A node that returns drops its stale replicas and receives new ones under its old id.
 	c.Must(c.FindNode(original[0]).Start())
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return isSettled(status) && findNode(status, original[0]).ReplicaCount >= 6
 	})
 	writes.verify()
@@ -158,7 +158,7 @@ func TestLosingAZoneLosesNoShard(t *testing.T) {
 			c.FindNode(node.ID).Kill()
 		}
 	}
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 21
 	})
 	writes.waitForWrites()
@@ -174,12 +174,12 @@ func TestDrainFinishesAcrossCoordinatorCrashes(t *testing.T) {
 		_, err := c.RunAdmin(clustertest.NewContext(t), "node", "drain", formatID(drained.ID()))
 		drainErr <- err
 	}()
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 6).Mode == "DRAINED" })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, 6).Mode == "DRAINED" })
 	for range 2 {
 		c.Must(c.FindCoordinator().Restart())
 		writes.waitForWrites()
 	}
 	c.Must(<-drainErr)
-	waitForStatus(t, c, func(status cluster.Status) bool { return isSettled(status) && findNode(status, 6).ReplicaCount == 0 })
+	waitForStatus(t, c, func(status health.Status) bool { return isSettled(status) && findNode(status, 6).ReplicaCount == 0 })
 	writes.verify()
 }

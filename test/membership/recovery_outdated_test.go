@@ -12,7 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -64,7 +64,7 @@ func growWithoutThirdNode(t *testing.T) *clustertest.Cluster {
 	killNodes(c, 3)
 	c.MustAddNode()
 	c.MustAddNode()
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return isSettled(status) && len(status.Nodes) == 5 && !slices.Contains(status.SystemVoters, 3)
 	})
 	return c
@@ -208,7 +208,7 @@ func TestRecoveryIsRefusedIfItsSurvivorMissedAChangeOfRepository(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{})
 	c.MustCreateSnapshot()
 	killNodes(c, 3)
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 3).State == "DOWN" })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, 3).State == "DOWN" })
 	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
 	waitForNotice(t, c.Repository)
 	killNodes(c, 1, 2)
@@ -222,7 +222,7 @@ func TestRecoveryNeedsTheSeriesOfAFormerRepositoryToBeNamed(t *testing.T) {
 	series, _, _ := strings.Cut(c.MustCreateSnapshot().ID, "-")
 	lost := c.FindLeader(paymentKey)
 	lost.Kill()
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, lost.ID()).State == "DOWN" })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, lost.ID()).State == "DOWN" })
 	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
 	recoverOnCoordinator := func(arguments ...string) error {
 		_, err := c.Run(t.Context(), append([]string{"shard", "recover", "--yes", "--admin", c.FindCoordinator().AdminAddress}, arguments...)...)

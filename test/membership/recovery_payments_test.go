@@ -20,7 +20,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -178,7 +178,7 @@ func (l *paymentLoad) checkPayments(t *testing.T, c *clustertest.Cluster, report
 		isListed[string(suspect.ID)] = true
 	}
 	mayBeLost := func(sent *payment) bool {
-		return sent.ackTime.Before(lossTime.Add(time.Second)) && slices.ContainsFunc(report.Shards, func(shard cluster.ShardRecovery) bool {
+		return sent.ackTime.Before(lossTime.Add(time.Second)) && slices.ContainsFunc(report.Shards, func(shard reform.ShardRecovery) bool {
 			return !shard.IsComplete && sent.ackTime.After(shard.CompleteTime) && slices.ContainsFunc(sent.listKeys(), func(key string) bool {
 				return base.FindShard(base.ComputeSlot([]byte(key)), paymentShardCount) == shard.ID
 			})

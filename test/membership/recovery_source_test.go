@@ -11,7 +11,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -67,7 +67,7 @@ func expectRecoveryFromMissedRepository(t *testing.T, points ...fault.Point) {
 	c.MustCreateSnapshot()
 	voters := getStatus(t, c).SystemVoters
 	killNodes(c, voters[0])
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, voters[0]).State == "DOWN" })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, voters[0]).State == "DOWN" })
 	c.Repository += "-new"
 	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository)
 	setPayment(t, c, "acknowledged")
@@ -88,5 +88,5 @@ func TestReformedSystemGroupHasAVoterOnBothSurvivors(t *testing.T) {
 	c.MustCreateSnapshot()
 	killNodes(c, 1, 2, 3)
 	mustRecover(t, c)
-	waitForStatus(t, c, func(status cluster.Status) bool { return len(status.SystemVoters) == 2 })
+	waitForStatus(t, c, func(status health.Status) bool { return len(status.SystemVoters) == 2 })
 }

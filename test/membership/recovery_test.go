@@ -18,7 +18,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -109,7 +110,7 @@ func (l *transfers) checkReport(t *testing.T, c *clustertest.Cluster, report rec
 				presentCount++
 			} else if !ackTime.IsZero() {
 				missingCount++
-				if !slices.ContainsFunc(report.Shards, func(shard cluster.ShardRecovery) bool {
+				if !slices.ContainsFunc(report.Shards, func(shard reform.ShardRecovery) bool {
 					return !shard.IsComplete && ackTime.After(shard.CompleteTime) &&
 						slices.ContainsFunc(keys, func(key string) bool { return base.FindShard(base.ComputeSlot([]byte(key)), shardCount) == shard.ID })
 				}) {
@@ -230,7 +231,7 @@ func TestRecoveryProvesThatNothingIsMissingAndSurvivesACrash(t *testing.T) {
 	}()
 	report := mustRecover(t, c)
 	c.Must(<-restarted)
-	if len(report.Shards) == 0 || len(report.Transactions) > 0 || slices.ContainsFunc(report.Shards, func(shard cluster.ShardRecovery) bool { return !shard.IsComplete }) {
+	if len(report.Shards) == 0 || len(report.Transactions) > 0 || slices.ContainsFunc(report.Shards, func(shard reform.ShardRecovery) bool { return !shard.IsComplete }) {
 		t.Fatalf("report = %+v, expected only complete shards", report)
 	}
 	load.checkReport(t, c, report)
@@ -247,7 +248,7 @@ func TestRecoveryPrefersTheRepositoryToALaggingSurvivor(t *testing.T) {
 	killNodes(c, 1, 2)
 	c.SetFaultPoints(survivor)
 	report := mustRecover(t, c)
-	if len(report.Shards) != 9 || slices.ContainsFunc(report.Shards[1:], func(shard cluster.ShardRecovery) bool { return shard.Source == "" }) {
+	if len(report.Shards) != 9 || slices.ContainsFunc(report.Shards[1:], func(shard reform.ShardRecovery) bool { return shard.Source == "" }) {
 		t.Fatalf("plan = %+v, expected the system group, and all 8 shards from the repository", report.RecoveryPlan)
 	}
 	load.checkReport(t, c, report)
@@ -264,7 +265,7 @@ func TestSnapshotsWaitForTheReportAndReplacementsOfAllSeedsJoin(t *testing.T) {
 	}
 	recovered := startRecovery(t, c)
 	// The lost nodes leave the topology once the three survivors have all of their replicas.
-	waitForStatus(t, c, func(status cluster.Status) bool { return len(status.Nodes) == len(survivors) })
+	waitForStatus(t, c, func(status health.Status) bool { return len(status.Nodes) == len(survivors) })
 	_, err := c.RunAdmin(t.Context(), "snapshot", "create", "--max-attempts", "2")
 	requireFailure(t, err, 1, "has not finished its report")
 	for _, node := range survivors {
@@ -276,7 +277,7 @@ func TestSnapshotsWaitForTheReportAndReplacementsOfAllSeedsJoin(t *testing.T) {
 		c.Must(seed.Wipe())
 	}
 	c.Must(c.StartNodes())
-	waitForStatus(t, c, func(status cluster.Status) bool { return len(status.Nodes) == len(c.Nodes()) })
+	waitForStatus(t, c, func(status health.Status) bool { return len(status.Nodes) == len(c.Nodes()) })
 	waitUntilChecked(t, c)
 	load.checkReport(t, c, mustReadLastReport(t, c))
 }
@@ -300,10 +301,10 @@ func expectQuarantineToOutlast(t *testing.T, command ...string) {
 	c.Must(node.Terminate())
 	c.Must(os.RemoveAll(filepath.Join(node.DataDirectory, "current", "engine")))
 	c.Must(node.Start())
-	waitForStatus(t, c, func(status cluster.Status) bool { return slices.Contains(status.SystemVoters, 4) })
+	waitForStatus(t, c, func(status health.Status) bool { return slices.Contains(status.SystemVoters, 4) })
 	c.MustRunAdmin(command...)
 	// `status --check` never passes with one replica.
-	canTakeWrites := func(status cluster.Status) bool { return isSettled(status) && !status.IsSystemGroupUnderReplicated }
+	canTakeWrites := func(status health.Status) bool { return isSettled(status) && !status.IsSystemGroupUnderReplicated }
 	waitForStatus(t, c, canTakeWrites)
 	// A start also reconciles the quarantine with the topology, and a stop waits for its erasure.
 	c.Must(node.Restart())

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -27,7 +27,7 @@ func startWithUnmountedRepository(t *testing.T) *clustertest.Cluster {
 // succeed once the repository is back. It then recovers from node 3.
 func recoverAfterMissedChange(t *testing.T, c *clustertest.Cluster, command ...string) error {
 	killNodes(c, 3)
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 3).State == "DOWN" })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, 3).State == "DOWN" })
 	_, err := c.RunAdmin(t.Context(), command...)
 	requireFailure(t, err, 1, "neither the repository nor nodes [3] have recorded it")
 	c.Must(errors.Join(os.RemoveAll(c.Repository), os.Rename(c.Repository+"-volume", c.Repository)))

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -14,22 +15,22 @@ func TestResentRequestDoesNotUndoALaterOne(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 4})
 	ctx, client := clustertest.NewContext(t), newAdminClient(t, c)
-	drain := cluster.NodeRequest{RequestID: "drain", Node: 4, KeepsReplicas: true}
-	_, err := cluster.DrainNodeRoute.Call(ctx, client, drain)
+	drain := membership.NodeRequest{RequestID: "drain", Node: 4, KeepsReplicas: true}
+	_, err := membership.DrainNodeRoute.Call(ctx, client, drain)
 	c.Must(err)
 	c.MustRunAdmin("node", "undrain", "4")
 
 	move := findMove(c)
 	move.RequestID = "move"
-	_, err = cluster.MoveShardRoute.Call(ctx, client, move)
+	_, err = membership.MoveShardRoute.Call(ctx, client, move)
 	c.Must(err)
 	waitForStatus(t, c, isSettled)
 	c.MustRunAdmin("shard", "move", "1", "--from", formatID(move.To), "--to", formatID(move.From))
 
 	c.Must(c.FindCoordinator().Restart())
 	c.MustBecomeHealthy()
-	_, drainErr := cluster.DrainNodeRoute.Call(ctx, client, drain)
-	_, moveErr := cluster.MoveShardRoute.Call(ctx, client, move)
+	_, drainErr := membership.DrainNodeRoute.Call(ctx, client, drain)
+	_, moveErr := membership.MoveShardRoute.Call(ctx, client, move)
 	mode, replicas := findNode(getStatus(t, c), 4).Mode, c.MustListShards()[0].Replicas
 	if drainErr == nil || moveErr == nil || mode != "ACTIVE" || slices.Contains(replicas, move.To) {
 		t.Fatalf("the resent requests returned %v and %v, and left mode %s and replicas %v; expected errors and no change", drainErr, moveErr, mode, replicas)
@@ -37,9 +38,9 @@ func TestResentRequestDoesNotUndoALaterOne(t *testing.T) {
 }
 
 // findMove returns a valid move of shard 1.
-func findMove(c *clustertest.Cluster) cluster.MoveRequest {
+func findMove(c *clustertest.Cluster) membership.MoveRequest {
 	replicas := c.MustListShards()[0].Replicas
-	move := cluster.MoveRequest{Shard: 1, From: replicas[0], To: 1}
+	move := membership.MoveRequest{Shard: 1, From: replicas[0], To: 1}
 	for slices.Contains(replicas, move.To) {
 		move.To++
 	}
@@ -52,7 +53,7 @@ func TestCommandsFinishWhenTheCoordinatorDiesAroundTheirCommit(t *testing.T) {
 		t.Run(point, func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, devcluster.Options{NodeCount: 4}, "faults")
-			runWithCrash := func(arguments ...string) cluster.Status {
+			runWithCrash := func(arguments ...string) health.Status {
 				t.Helper()
 				coordinator, done := c.FindCoordinator(), make(chan error, 1)
 				coordinator.ExpectExit()

@@ -9,7 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -50,7 +50,7 @@ func TestShardsThatAwaitTheirRedoAreStaleInASalvageCopy(t *testing.T) {
 	}
 	recovered := startRecovery(t, c)
 	waitForReport(t, c)
-	waitForStatus(t, c, func(status cluster.Status) bool { return status.UnavailableShardCount == 0 })
+	waitForStatus(t, c, func(status health.Status) bool { return status.UnavailableShardCount == 0 })
 	shardCount := len(mustReadLastReport(t, c).Shards)
 	if _, salvage := dumpSalvageCopy(t, c); salvage.StaleShardCount != shardCount {
 		t.Errorf("salvage = %+v, expected %d stale shards", salvage, shardCount)

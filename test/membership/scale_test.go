@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -63,9 +63,9 @@ func BenchmarkScale(b *testing.B) {
 			client, err := admin.NewClient(admin.ClientOptions{Addresses: []string{observer.AdminAddress}})
 			must(err)
 			defer client.Close()
-			waitFor := func(isExpected func(cluster.Status) bool) (status cluster.Status) {
+			waitFor := func(isExpected func(health.Status) bool) (status health.Status) {
 				must(devcluster.WaitUntil(ctx, func() (err error) {
-					status, err = cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+					status, err = health.StatusRoute.Call(ctx, client, admin.Empty{})
 					if err == nil && !isExpected(status) {
 						err = fmt.Errorf("%d shards are unavailable and %d are moving", status.UnavailableShardCount, status.MovingShardCount)
 					}
@@ -82,7 +82,7 @@ func BenchmarkScale(b *testing.B) {
 				}
 			})
 			measure("status-failover", func() {
-				waitFor(func(status cluster.Status) bool {
+				waitFor(func(status health.Status) bool {
 					return status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount > 0
 				})
 			})
@@ -99,7 +99,7 @@ func BenchmarkScale(b *testing.B) {
 					})
 				}
 				must(joins.Wait())
-				waitFor(func(status cluster.Status) bool {
+				waitFor(func(status health.Status) bool {
 					return isSettled(status) && status.Nodes[len(status.Nodes)-1].LeaderCount > 0
 				})
 			})
@@ -110,7 +110,7 @@ func BenchmarkScale(b *testing.B) {
 				for _, node := range running {
 					must(node.Start())
 				}
-				waitFor(func(status cluster.Status) bool {
+				waitFor(func(status health.Status) bool {
 					return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0
 				})
 			})

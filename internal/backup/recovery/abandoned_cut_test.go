@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -17,7 +17,7 @@ func TestPlanPrefersSurvivorsToACutThatHealthyShardsLack(t *testing.T) {
 	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {2, 3, 4}}})
 	editor.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{1}))
 	current := editor.Topology
-	describeLog := func(shard base.ShardID, lastIndex uint64) (log cluster.ReplicaLog) {
+	describeLog := func(shard base.ShardID, lastIndex uint64) (log reform.ReplicaLog) {
 		log.Group, log.Voters, log.IsActive = current.GetGroupID(shard), current.GetShard(shard).Replicas, shard != 2
 		log.Replica, log.LastTerm, log.LastIndex = log.Voters[0], 1, lastIndex
 		return log
@@ -33,16 +33,16 @@ func TestPlanPrefersSurvivorsToACutThatHealthyShardsLack(t *testing.T) {
 		"later cut":                       {10, 10, true, "", false},
 		"later cut, and no other replica": {10, 10, false, "cut", true},
 	} {
-		collectLogs := func(healthyIndex uint64) map[base.NodeID][]cluster.ReplicaLog {
-			logs := map[base.NodeID][]cluster.ReplicaLog{1: {describeLog(topology.SystemShard, 1), describeLog(1, healthyIndex)}}
+		collectLogs := func(healthyIndex uint64) map[base.NodeID][]reform.ReplicaLog {
+			logs := map[base.NodeID][]reform.ReplicaLog{1: {describeLog(topology.SystemShard, 1), describeLog(1, healthyIndex)}}
 			if test.hasSurvivor {
-				logs[2] = []cluster.ReplicaLog{describeLog(2, 10)}
+				logs[2] = []reform.ReplicaLog{describeLog(2, 10)}
 			}
 			return logs
 		}
 		var report Report
-		backup := cluster.Backup{ID: "cut", Positions: map[base.ShardID]cluster.LogPosition{1: {Term: 1, Index: 20}, 2: {Term: 1, Index: 20}}}
-		err := report.planWithBackup(current, collectLogs(test.firstIndex), backup, func() (map[base.NodeID][]cluster.ReplicaLog, error) { return collectLogs(test.laterIndex), nil })
+		backup := reform.Backup{ID: "cut", Positions: map[base.ShardID]reform.LogPosition{1: {Term: 1, Index: 20}, 2: {Term: 1, Index: 20}}}
+		err := report.planWithBackup(current, collectLogs(test.firstIndex), backup, func() (map[base.NodeID][]reform.ReplicaLog, error) { return collectLogs(test.laterIndex), nil })
 		if err != nil || len(report.Shards) != 1 || report.Shards[0].Source != test.expectedSource || report.UnlistedUntil.IsZero() == test.isUnlistedExpected {
 			t.Errorf("%s: report = %+v, error = %v, expected the source %q, and UnlistedUntil: %t", name, report, err, test.expectedSource, test.isUnlistedExpected)
 		}
@@ -52,8 +52,8 @@ func TestPlanPrefersSurvivorsToACutThatHealthyShardsLack(t *testing.T) {
 func TestSearchFindsAHealthyShardThatHasReplacedAnEntryOfTheCut(t *testing.T) {
 	for savedTerm, isUnlistedExpected := range map[uint64]bool{1: true, 2: false, 3: true} {
 		c := newCommittedCluster(t, 2)
-		report := Report{Generation: 1, cutPositions: map[base.ShardID]cluster.LogPosition{1: {Term: savedTerm, Index: 1}}}
-		report.Shards = []cluster.ShardRecovery{{ID: 3, Source: "cut"}}
+		report := Report{Generation: 1, cutPositions: map[base.ShardID]reform.LogPosition{1: {Term: savedTerm, Index: 1}}}
+		report.Shards = []reform.ShardRecovery{{ID: 3, Source: "cut"}}
 		if c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders)); report.UnlistedUntil.IsZero() == isUnlistedExpected {
 			t.Errorf("term %d in the cut: UnlistedUntil = %v, expected one: %t", savedTerm, report.UnlistedUntil, isUnlistedExpected)
 		}

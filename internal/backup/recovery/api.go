@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
 // Report describes a recovery, planned or done.
 type Report struct {
-	cluster.RecoveryPlan
+	reform.RecoveryPlan
 	Generation base.Generation `json:"generation"`
 	// Transactions may be applied on some of their shards only. It has none that the recovery completes.
 	Transactions []Suspect `json:"transactions"`
@@ -58,7 +58,7 @@ type Report struct {
 	HasRedo bool `json:"has_redo,omitempty"`
 
 	// cutPositions is that of searchRequest.
-	cutPositions map[base.ShardID]cluster.LogPosition
+	cutPositions map[base.ShardID]reform.LogPosition
 	// The remaining fields are those of the searchResult of searchAllShards.
 	attemptTerms map[base.ShardID]uint64
 	watermarks   survivorWatermarks
@@ -99,9 +99,9 @@ func (r Report) listShardIDs() (ids []base.ShardID) {
 	return ids
 }
 
-func (r Request) checkPlan(plan cluster.RecoveryPlan) error {
+func (r Request) checkPlan(plan reform.RecoveryPlan) error {
 	if slices.ContainsFunc(plan.LostNodes, func(node base.NodeID) bool { return !slices.Contains(r.LostNodes, node) }) ||
-		slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool { return !slices.Contains(r.Shards, shard.ID) }) {
+		slices.ContainsFunc(plan.Shards, func(shard reform.ShardRecovery) bool { return !slices.Contains(r.Shards, shard.ID) }) {
 		return admin.Errorf(admin.ErrConflict, "more is lost than the confirmed plan covers: %d groups and nodes %v; run the command again", len(plan.Shards), plan.LostNodes)
 	}
 	return nil

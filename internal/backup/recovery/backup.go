@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
@@ -15,12 +15,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// sourceSeparator separates the id of a cut from the hash of its manifest in cluster.Backup.ID. With the
+// sourceSeparator separates the id of a cut from the hash of its manifest in reform.Backup.ID. With the
 // hash, a node loads the very cut whose signature the coordinator has checked.
 const sourceSeparator = "#"
 
 // readBackup describes the cluster's newest cut. The result has no positions if that is not of the current generation.
-func (s *Service) readBackup(planContext context.Context, current *topology.Topology, sourceCluster string) (backup cluster.Backup, err error) {
+func (s *Service) readBackup(planContext context.Context, current *topology.Topology, sourceCluster string) (backup reform.Backup, err error) {
 	ctx, cancel := context.WithTimeout(planContext, repositoryTimeout)
 	defer cancel()
 	// Only the coordinator's plan re-forms shards. Another node lacks the catalog.
@@ -49,12 +49,12 @@ func (s *Service) readBackup(planContext context.Context, current *topology.Topo
 	return backup, err
 }
 
-func describeCut(manifest repository.Manifest, shards []repository.Shard) cluster.Backup {
+func describeCut(manifest repository.Manifest, shards []repository.Shard) reform.Backup {
 	hash, _ := manifest.GetLink().Hash.MarshalText()
-	backup := cluster.Backup{ID: manifest.ID + sourceSeparator + string(hash), CutTime: manifest.CutStartTime, Positions: map[base.ShardID]cluster.LogPosition{}, PrecedesEvidence: manifest.Kind == ""}
+	backup := reform.Backup{ID: manifest.ID + sourceSeparator + string(hash), CutTime: manifest.CutStartTime, Positions: map[base.ShardID]reform.LogPosition{}, PrecedesEvidence: manifest.Kind == ""}
 	backup.MayHavePartialTransactions = manifest.MayHavePartialTransactions
 	for _, shard := range shards {
-		backup.Positions[shard.ID] = cluster.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
+		backup.Positions[shard.ID] = reform.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
 		backup.LastNodeID = max(backup.LastNodeID, shard.Node)
 	}
 	return backup
@@ -67,7 +67,7 @@ func parseSourceID(sourceID string) (repository.Link, error) {
 	return link, err
 }
 
-// openCut opens the cut that has the cluster.Backup.ID sourceID.
+// openCut opens the cut that has the reform.Backup.ID sourceID.
 func openCut(ctx context.Context, source *repository.Repository, sourceID string) (*contents.Snapshot, error) {
 	link, err := parseSourceID(sourceID)
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -271,7 +273,7 @@ func (s *Service) scheduleRedo(ctx context.Context, coordinator *cluster.Coordin
 	}
 	defer s.changes.Notify()
 	s.Logger.Warn("shards have started from copies of all their disks, and serve once their transactions are checked; see `stillpoint shard recover --last-report`", "shard_count", len(shards))
-	return storeReport(coordinator, report, cluster.Update{Puts: []cluster.Put{{Key: topology.PendingRedoKey, Value: next.Encode()}}})
+	return storeReport(coordinator, report, system.Update{Puts: []system.Put{{Key: topology.PendingRedoKey, Value: next.Encode()}}})
 }
 
 // listUnrecorded must follow the redo. It stores the transactions that a shard has applied without their write sets, and that
@@ -280,7 +282,7 @@ func (r *redoRun) listUnrecorded(ctx context.Context, reformed []base.ShardID) e
 	report := Report{Generation: r.Generation}
 	for _, shard := range r.Shards {
 		if !slices.Contains(reformed, shard) {
-			report.Shards = append(report.Shards, cluster.ShardRecovery{ID: shard, CompleteTime: time.UnixMilli(r.StartMillis), CompleteIndex: math.MaxUint64})
+			report.Shards = append(report.Shards, reform.ShardRecovery{ID: shard, CompleteTime: time.UnixMilli(r.StartMillis), CompleteIndex: math.MaxUint64})
 		}
 	}
 	if err := r.searchAllShards(ctx, &report, r.leaders); err != nil || !report.NeedsRepair() {

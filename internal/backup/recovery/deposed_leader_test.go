@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
@@ -55,7 +55,7 @@ func checkRandomDeposedLeaders(c *testCluster) {
 	report := Report{Generation: 1}
 	for _, survivor := range survivors {
 		commitIndex := uint64(len(survivor.log))
-		report.Shards = append(report.Shards, cluster.ShardRecovery{
+		report.Shards = append(report.Shards, reform.ShardRecovery{
 			ID: base.ShardID(survivor.id), CompleteIndex: commitIndex, CommitIndex: commitIndex, LastIndex: commitIndex + uint64(len(survivor.uncommitted)), Term: 1 << 21,
 		})
 		c.startNode(survivor.id, survivor.term, survivor.log).isLost = true

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -36,15 +36,15 @@ const outcomeUnaffected record.Outcome = 0
 // IsCleared reports whether outcome, read right after ListSuspects, shows that s is not partial.
 // isReformed tells whether plan has been carried out. A complete home can then have committed with a
 // grant that it received before the loss, which only its evidence shows.
-func (s Suspect) IsCleared(outcome record.Outcome, plan cluster.RecoveryPlan, isReformed bool) bool {
+func (s Suspect) IsCleared(outcome record.Outcome, plan reform.RecoveryPlan, isReformed bool) bool {
 	if outcome == record.OutcomeCommitted {
 		return !isReformed || isIncomplete(plan, s.MissingShard)
 	}
 	return outcome == outcomeUnaffected || s.IsPending && outcome != record.OutcomeStaged
 }
 
-func isIncomplete(plan cluster.RecoveryPlan, shard base.ShardID) bool {
-	return slices.ContainsFunc(plan.Shards, func(recovery cluster.ShardRecovery) bool { return recovery.ID == shard && !recovery.IsComplete })
+func isIncomplete(plan reform.RecoveryPlan, shard base.ShardID) bool {
+	return slices.ContainsFunc(plan.Shards, func(recovery reform.ShardRecovery) bool { return recovery.ID == shard && !recovery.IsComplete })
 }
 
 // TransactionID is text in JSON. Bytes that are not printable UTF-8, backslashes and quotes have Go's escapes.
@@ -66,14 +66,14 @@ func (id *TransactionID) UnmarshalText(text []byte) error {
 // ListSuspects returns the transactions that records, a state of shard, has granted and that plan may
 // have made partial. Those that are not IsRecorded must be checked with ReadOutcome and
 // Suspect.IsCleared. unlistedUntil is set if evidence that could matter has expired.
-func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, plan cluster.RecoveryPlan) (suspects []Suspect, unlistedUntil time.Time, err error) {
+func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, plan reform.RecoveryPlan) (suspects []Suspect, unlistedUntil time.Time, err error) {
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	header, err := record.ReadHeader(records, startSlot)
 	if err != nil {
 		return nil, unlistedUntil, err
 	}
-	lost := make(map[base.ShardID]cluster.ShardRecovery)
-	var ownRecovery cluster.ShardRecovery
+	lost := make(map[base.ShardID]reform.ShardRecovery)
+	var ownRecovery reform.ShardRecovery
 	for _, recovery := range plan.Shards {
 		if recovery.ID == shard && ownRecovery.ID != shard {
 			ownRecovery = recovery
@@ -162,7 +162,7 @@ func visitAttemptTerms(records record.Scanner, shard base.ShardID, shardCount in
 
 // ReadOutcome returns what records, a state of the id's shard, holds for the attempt of suspect. It is
 // record.OutcomeAborted if that is nothing.
-func ReadOutcome(records record.Getter, shardCount int, plan cluster.RecoveryPlan, suspect Suspect) (record.Outcome, error) {
+func ReadOutcome(records record.Getter, shardCount int, plan reform.RecoveryPlan, suspect Suspect) (record.Outcome, error) {
 	startSlot, _ := base.GetSlotRange(suspect.MissingShard, shardCount)
 	header, err := record.ReadHeader(records, startSlot)
 	if err != nil {

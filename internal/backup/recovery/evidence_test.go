@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -19,7 +19,7 @@ import (
 func TestAttemptsOfAnUnknownTermAreReportedAndRaiseTheTerm(t *testing.T) {
 	const lostTerm = 1 << 42
 	c, report := newCommittedCluster(t, lostTerm), Report{Generation: 1}
-	report.Shards = []cluster.ShardRecovery{{ID: 1, Term: 1 << 20}}
+	report.Shards = []reform.ShardRecovery{{ID: 1, Term: 1 << 20}}
 	c.startNode(1, 1, nil)
 	c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders))
 	if len(report.Transactions) != 1 || report.Shards[0].Term <= lostTerm {
@@ -30,7 +30,7 @@ func TestAttemptsOfAnUnknownTermAreReportedAndRaiseTheTerm(t *testing.T) {
 func TestReformedHomeDecidesAnAttemptWhoseVotesAreReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, report := newCommittedCluster(t, 1), Report{Generation: 1}
-		report.Shards = []cluster.ShardRecovery{{ID: 1, Term: 1 << 20, CompleteIndex: 1, CommitIndex: 1, LastIndex: 1}}
+		report.Shards = []reform.ShardRecovery{{ID: 1, Term: 1 << 20, CompleteIndex: 1, CommitIndex: 1, LastIndex: 1}}
 		home := c.startNode(1, 1<<20, c.nodes[0].log[:1])
 		c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders))
 		c.lookupDelay = txn.TickInterval
@@ -45,7 +45,7 @@ func TestCommitsOfTheFirstReleaseGiveATimeRange(t *testing.T) {
 	c, report, id := newTestCluster(t, 0), Report{Generation: 1}, []byte(shardTags[0])
 	committed := record.Transaction{IsLegacy: true, Outcome: record.OutcomeCommitted, Attempt: record.Attempt{Generation: 1}}
 	c.nodes[0].records.Set(record.Bucket(0).AppendKey(nil, base.ComputeSlot(id), id), record.AppendTransaction(nil, &committed))
-	report.Shards = []cluster.ShardRecovery{{ID: 2, Term: 1 << 20}}
+	report.Shards = []reform.ShardRecovery{{ID: 2, Term: 1 << 20}}
 	c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders))
 	if report.UnlistedUntil.IsZero() {
 		t.Errorf("report = %+v, expected an UnlistedUntil", report)
@@ -68,7 +68,7 @@ func TestEvidenceOverItsLimitIsKeptWhileAShardIsUnavailable(t *testing.T) {
 		busy.log[len(busy.log)-1].Data, busy.records = nil, maps.Clone(records)
 	}
 	c.runFor(3 * time.Minute)
-	report.Shards = []cluster.ShardRecovery{{ID: 2, Term: 1 << 20}}
+	report.Shards = []reform.ShardRecovery{{ID: 2, Term: 1 << 20}}
 	c.startNode(2, 1<<20, nil)
 	c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders))
 	if len(report.Transactions) != 1 || !report.UnlistedUntil.IsZero() {

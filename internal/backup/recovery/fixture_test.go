@@ -12,7 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -234,7 +234,7 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 	receiver.queueInput(&n.packets, func() { n.mustSucceed(receiver.core.Receive(n.id, packet)) })
 }
 
-func (c *testCluster) hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool {
+func (c *testCluster) hasReplacedEntry(group base.GroupID, saved reform.LogPosition) bool {
 	return hasOtherTerm([]multiraft.EntryID{{Index: saved.Index, Term: c.nodes[group.Shard()-1].log[saved.Index-1].Term}}, saved)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 )
 
 const (
@@ -29,7 +30,7 @@ func (s *Service) holdSources(ctx context.Context, coordinator *cluster.Coordina
 		return err
 	}
 	value := strings.Join(append(heldIDs, ids...), " ")
-	if err := coordinator.Update(cluster.Update{Puts: []cluster.Put{{Key: heldIDsKey, Value: []byte(value)}}}); err != nil {
+	if err := coordinator.Update(system.Update{Puts: []system.Put{{Key: heldIDsKey, Value: []byte(value)}}}); err != nil {
 		return err
 	}
 	for _, id := range ids {
@@ -51,7 +52,7 @@ func (s *Service) releaseHolds(ctx context.Context, coordinator *cluster.Coordin
 			return err
 		}
 	}
-	return coordinator.Update(cluster.Update{Deletes: []string{heldIDsKey}})
+	return coordinator.Update(system.Update{Deletes: []string{heldIDsKey}})
 }
 
 // releaseAbandonedHolds does nothing while a recovery runs. A hold on a recovery point keeps all of them from expiring.

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // uncheckedRecoveriesKey names a list of uncheckedRecovery.
-const uncheckedRecoveriesKey = cluster.SharedPrefix + "unchecked-recoveries"
+const uncheckedRecoveriesKey = system.SharedPrefix + "unchecked-recoveries"
 
 // uncheckedRecovery describes a shard that was re-formed with Options.IgnoresRepository, and so possibly
 // from less than the newest cut has.
@@ -25,7 +26,7 @@ func listUncheckedRecoveries(current *topology.Topology) (recoveries []unchecked
 }
 
 // recordUncheckedRecoveries returns the document that also has the incomplete shards of plan.
-func recordUncheckedRecoveries(current *topology.Topology, plan cluster.RecoveryPlan) cluster.Put {
+func recordUncheckedRecoveries(current *topology.Topology, plan reform.RecoveryPlan) system.Put {
 	recoveries := listUncheckedRecoveries(current)
 	for _, shard := range plan.Shards {
 		if shard.ID != topology.SystemShard && !shard.IsComplete {
@@ -33,15 +34,15 @@ func recordUncheckedRecoveries(current *topology.Topology, plan cluster.Recovery
 		}
 	}
 	value, _ := json.Marshal(recoveries) // It has only numbers.
-	return cluster.Put{Key: uncheckedRecoveriesKey, Value: value}
+	return system.Put{Key: uncheckedRecoveriesKey, Value: value}
 }
 
 // loadsDiscardedWrites reports whether plan loads a shard from a cut with entries that an earlier recovery
 // may have discarded. A cut has no evidence, so nothing shows which transactions return on that shard alone.
-func loadsDiscardedWrites(current *topology.Topology, plan cluster.RecoveryPlan, backup cluster.Backup) bool {
+func loadsDiscardedWrites(current *topology.Topology, plan reform.RecoveryPlan, backup reform.Backup) bool {
 	return slices.ContainsFunc(listUncheckedRecoveries(current), func(earlier uncheckedRecovery) bool {
 		saved := backup.Positions[earlier.Group.Shard()]
 		return saved.Term < earlier.Term && saved.Index > earlier.CommitIndex &&
-			slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool { return shard.ID == earlier.Group.Shard() && shard.Source != "" })
+			slices.ContainsFunc(plan.Shards, func(shard reform.ShardRecovery) bool { return shard.ID == earlier.Group.Shard() && shard.Source != "" })
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -22,12 +22,12 @@ func (b *backupSeries) isDamaged(ctx context.Context, manifest repository.Manife
 	return errors.Is(err, repository.ErrFailed) || repository.CheckPointIntact(manifest, b.head.DamagedPoints) != nil
 }
 
-// newIntactCutFinder returns a cluster.Backup.FindIntact, which works after b is closed.
-func (b *backupSeries) newIntactCutFinder(ctx context.Context, location string, newest repository.Manifest) func(base.ShardID) (cluster.Backup, error) {
-	return func(shard base.ShardID) (cluster.Backup, error) {
+// newIntactCutFinder returns a reform.Backup.FindIntact, which works after b is closed.
+func (b *backupSeries) newIntactCutFinder(ctx context.Context, location string, newest repository.Manifest) func(base.ShardID) (reform.Backup, error) {
+	return func(shard base.ShardID) (reform.Backup, error) {
 		source, err := repository.Open(ctx, location, b.keys)
 		if err != nil {
-			return cluster.Backup{}, err
+			return reform.Backup{}, err
 		}
 		defer func() { _ = source.Close() }()
 		return intactCutSearch{source, b.id, newest, shard}.findBackup(ctx)
@@ -43,7 +43,7 @@ type intactCutSearch struct {
 }
 
 // findBackup returns the zero Backup if no cut of the generation has the shard intact.
-func (s intactCutSearch) findBackup(ctx context.Context) (cluster.Backup, error) {
+func (s intactCutSearch) findBackup(ctx context.Context) (reform.Backup, error) {
 	for manifest := &s.newest; manifest != nil; {
 		shard, damage := s.source.ReadShard(ctx, *manifest, s.shard)
 		var damagedPiece repository.Piece
@@ -60,10 +60,10 @@ func (s intactCutSearch) findBackup(ctx context.Context) (cluster.Backup, error)
 			return slices.Contains(shard.Pieces, damagedPiece) || fmt.Sprint(err) == damage.Error()
 		})
 		if err != nil {
-			return cluster.Backup{}, err
+			return reform.Backup{}, err
 		}
 	}
-	return cluster.Backup{}, nil
+	return reform.Backup{}, nil
 }
 
 // findCutBefore returns the newest cut before the consecutive ones up to endTime for which hasDamage is true, or nil.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -25,13 +27,13 @@ func (s *Service) recordNotices(ctx context.Context, coordinator *cluster.Coordi
 	for ctx.Err() == nil {
 		changed := s.Member.Changes()
 		queueErr := s.queueNotices(ctx, coordinator)
-		unwritten, err := coordinator.List(cluster.UnwrittenNoticePrefix)
+		unwritten, err := coordinator.List(reform.UnwrittenNoticePrefix)
 		if err := cmp.Or(queueErr, err); err != nil {
 			s.Logger.Debug("cannot queue a notice for the repository yet", "error", err)
 			changed = nil
 		}
 		for _, document := range unwritten {
-			id := cluster.Condition{Key: document.Key, Version: document.Version}
+			id := system.Condition{Key: document.Key, Version: document.Version}
 			if _, isActive := activeVersions.LoadOrStore(id, true); !isActive {
 				go func() {
 					defer activeVersions.Delete(id)
@@ -58,31 +60,31 @@ func (s *Service) queueNotices(ctx context.Context, coordinator *cluster.Coordin
 		return err
 	}
 	previous, err := coordinator.LoadNotice()
-	next := witness.Notice{ClusterID: header.Series, TopologyVersion: previous.TopologyVersion, Repository: header.Repository, WritePause: string(current.Documents[cluster.WritePauseKey])}
+	next := witness.Notice{ClusterID: header.Series, TopologyVersion: previous.TopologyVersion, Repository: header.Repository, WritePause: string(current.Documents[system.WritePauseKey])}
 	if err != nil || next == previous {
 		return err
 	}
 	next.TopologyVersion = current.Version
 	value, _ := json.Marshal(next) // It has only strings and an integer.
-	puts := []cluster.Put{{Key: cluster.NoticeKey, Value: value}}
+	puts := []system.Put{{Key: reform.NoticeKey, Value: value}}
 	hasMoved := previous.Repository != "" && previous.Repository != next.Repository
 	if hasMoved {
-		puts = append(puts, cluster.Put{Key: cluster.FormatUnwrittenNoticeKey(previous.ClusterID, previous.Repository), Value: value})
+		puts = append(puts, system.Put{Key: reform.FormatUnwrittenNoticeKey(previous.ClusterID, previous.Repository), Value: value})
 	}
 	if hasMoved || next.WritePause+previous.WritePause != "" {
-		puts = append(puts, cluster.Put{Key: cluster.FormatUnwrittenNoticeKey(next.ClusterID, next.Repository), Value: value})
+		puts = append(puts, system.Put{Key: reform.FormatUnwrittenNoticeKey(next.ClusterID, next.Repository), Value: value})
 	}
-	return coordinator.Update(cluster.Update{Puts: puts})
+	return coordinator.Update(system.Update{Puts: puts})
 }
 
 // flushNotice writes a document of queueNotices to the repository that its key names, and deletes it. A former
 // repository may be lost for good, so its notice is dropped once no node needs it.
-func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordinator, document cluster.Document) error {
+func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordinator, document system.Document) error {
 	var notice witness.Notice
 	if err := json.Unmarshal(document.Value, &notice); err != nil {
 		return err
 	}
-	series, location, _ := strings.Cut(strings.TrimPrefix(document.Key, cluster.UnwrittenNoticePrefix), "/")
+	series, location, _ := strings.Cut(strings.TrimPrefix(document.Key, reform.UnwrittenNoticePrefix), "/")
 	notice.ClusterID = series
 	if writeErr := s.writeNotice(ctx, location, notice); writeErr != nil {
 		newest, err := coordinator.LoadNotice()
@@ -90,7 +92,7 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 			return writeErr
 		}
 	}
-	return coordinator.Update(cluster.Update{Conditions: []cluster.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}})
+	return coordinator.Update(system.Update{Conditions: []system.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}})
 }
 
 // writeNotice omits a notice for a series that the cluster has left to another one.
@@ -146,5 +148,5 @@ func (b *backupSeries) adoptWritePause(ctx context.Context, coordinator *cluster
 	if err != nil || notice.WritePause == "" || notice.TopologyVersion <= known.TopologyVersion {
 		return err
 	}
-	return coordinator.Update(cluster.Update{Puts: []cluster.Put{{Key: cluster.WritePauseKey, Value: []byte(notice.WritePause)}}})
+	return coordinator.Update(system.Update{Puts: []system.Put{{Key: system.WritePauseKey, Value: []byte(notice.WritePause)}}})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -123,6 +124,6 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 		return err
 	}
 	return runUnlessSuperseded(func() error {
-		return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}})
+		return coordinator.Update(system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}})
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -187,7 +187,7 @@ func (c *testCluster) reformFromUncommittedLog(shard base.ShardID, commitIndex, 
 	lost.isLost = true
 	c.runFor(5 * time.Second)
 	report := Report{Generation: 1}
-	report.Shards = []cluster.ShardRecovery{{ID: shard, CompleteIndex: uint64(commitIndex), CommitIndex: uint64(commitIndex), LastIndex: uint64(entryCount), Term: lost.term + 1<<20}}
+	report.Shards = []reform.ShardRecovery{{ID: shard, CompleteIndex: uint64(commitIndex), CommitIndex: uint64(commitIndex), LastIndex: uint64(entryCount), Term: lost.term + 1<<20}}
 	c.startNode(lost.id, lost.term, lost.log[:commitIndex]).isLost = true
 	c.mustSucceed(c.search.searchAllShards(c.t.Context(), &report, testReaders))
 	c.startNode(lost.id, report.Shards[0].Term, lost.log[:entryCount])

@@ -22,6 +22,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -82,12 +84,12 @@ func Register(config Config) *Service {
 	s := &Service{Config: config}
 	s.Keys = s.Snapshots.AddDamageReporter(s.Keys)
 	s.search, s.getEvidenceMillis = suspectSearch{s}, sync.OnceValue(s.readEvidenceMillis)
-	cluster.HandleFromMember(s.Transport, markerMethod, s.handleMarkerRequest)
-	cluster.HandleFromMember(s.Transport, scheduleMethod, s.handleScheduleRequest)
-	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
-	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
-	cluster.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
-	cluster.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
+	system.HandleFromMember(s.Transport, markerMethod, s.handleMarkerRequest)
+	system.HandleFromMember(s.Transport, scheduleMethod, s.handleScheduleRequest)
+	system.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
+	system.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
+	system.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
+	system.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	s.Member.RunAsCoordinator(s.preserveSettings)
@@ -173,7 +175,7 @@ func listLeaders(coordinator *cluster.Coordinator) map[base.ShardID]base.NodeID 
 
 func loadReport(coordinator *cluster.Coordinator) (report Report, err error) {
 	if coordinator == nil {
-		return report, cluster.ErrNotCoordinator
+		return report, system.ErrNotCoordinator
 	}
 	err = loadCompressed(coordinator, reportKey, &report)
 	return report, err
@@ -192,16 +194,16 @@ func loadCompressed(coordinator *cluster.Coordinator, key string, target any) er
 	return json.Unmarshal(value, target)
 }
 
-func storeReport(coordinator *cluster.Coordinator, report Report, update cluster.Update) error {
+func storeReport(coordinator *cluster.Coordinator, report Report, update system.Update) error {
 	value, err := json.Marshal(report)
 	if err != nil {
 		return err
 	}
-	update.Puts = append(update.Puts, cluster.Put{Key: reportKey, Value: s2.EncodeBetter(nil, value)})
+	update.Puts = append(update.Puts, system.Put{Key: reportKey, Value: s2.EncodeBetter(nil, value)})
 	if !report.isPending() {
-		update.Deletes = append(update.Deletes, cluster.PendingRecoveryKey)
+		update.Deletes = append(update.Deletes, reform.PendingRecoveryKey)
 	} else {
-		update.Puts = append(update.Puts, cluster.Put{Key: cluster.PendingRecoveryKey})
+		update.Puts = append(update.Puts, system.Put{Key: reform.PendingRecoveryKey})
 	}
 	return coordinator.Update(update)
 }
@@ -223,14 +225,14 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 	}
 	current := s.Member.GetTopology()
 	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID), nil}
-	planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, cluster.Backup{}, fault.Now())
+	planned.RecoveryPlan, err = reform.PlanRecovery(current, logs, reform.Backup{}, fault.Now())
 	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
 		backup, readErr := s.readBackup(ctx, current, options.SourceCluster)
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
 		planned.isCutMarked = trackMarkedCuts(&backup)
-		err = planned.planWithBackup(current, logs, backup, func() (_ map[base.NodeID][]cluster.ReplicaLog, err error) {
+		err = planned.planWithBackup(current, logs, backup, func() (_ map[base.NodeID][]reform.ReplicaLog, err error) {
 			logs, err = s.Member.CollectLogs(ctx)
 			return logs, err
 		})
@@ -297,7 +299,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	}
 	for deadline := time.Now().Add(restoreEndTimeout); coordinator.GetTopology().IsReplacing; {
 		if time.Now().After(deadline) || syncutil.Sleep(ctx, pollInterval) != nil {
-			return Report{}, cluster.ErrRestoreRunning
+			return Report{}, reform.ErrRestoreRunning
 		}
 	}
 	planned, err := s.planAndSearch(ctx, request.Options)
@@ -339,13 +341,13 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		report.addMarkedSources(planned.isCutMarked)
 	}
 	report.dropDoubtfulWatermarks()
-	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
+	update := system.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 {
 		watermarks, err := mergeWatermarks(coordinator, report)
 		if err != nil {
 			return report, err
 		}
-		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks, recordLostHistories(coordinator.GetTopology(), report)}
+		update.Puts = []system.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks, recordLostHistories(coordinator.GetTopology(), report)}
 		if request.IgnoresRepository {
 			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
 		}
@@ -395,7 +397,7 @@ func (r *Report) addMissingEvidence(earlier Report) {
 	cutTimes := earlier.listCutTimes(r.Generation)
 	maps.Copy(cutTimes, r.listCutTimes(r.Generation))
 	for loaded, cutTime := range cutTimes {
-		if cutTime.After(r.UnlistedUntil) && slices.ContainsFunc(r.Shards, func(shard cluster.ShardRecovery) bool {
+		if cutTime.After(r.UnlistedUntil) && slices.ContainsFunc(r.Shards, func(shard reform.ShardRecovery) bool {
 			return shard.ID != loaded && shard.ID != topology.SystemShard && !shard.IsComplete && shard.CompleteTime.Before(cutTime)
 		}) {
 			r.UnlistedUntil = cutTime.Add(clockMargin)
@@ -411,7 +413,7 @@ func (r *Report) addUnfinished(earlier Report) {
 	r.CompletedIDs, r.OmittedIDCount, r.UncertainKeys = earlier.CompletedIDs, earlier.OmittedIDCount, earlier.UncertainKeys
 	r.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.LostNodes, earlier.LostNodes))))
 	r.Shards = slices.Concat(r.Shards, earlier.Shards)
-	slices.SortStableFunc(r.Shards, func(a, b cluster.ShardRecovery) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortStableFunc(r.Shards, func(a, b reform.ShardRecovery) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // listSources returns the ids of the cuts that shards are loaded from.
@@ -489,10 +491,10 @@ func (s *Service) storeProgress(coordinator *cluster.Coordinator, report Report)
 	if err != nil {
 		return err
 	}
-	var update cluster.Update
+	var update system.Update
 	if !report.isPending() && report.NeedsRepair() && report.Generation == coordinator.GetTopology().Generation {
-		update.Conditions = []cluster.Condition{{Key: topology.PartialTransactionsKey, Version: mark.Version}}
-		update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
+		update.Conditions = []system.Condition{{Key: topology.PartialTransactionsKey, Version: mark.Version}}
+		update.Puts = []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
 	}
 	return storeReport(coordinator, report, update)
 }
@@ -508,7 +510,7 @@ func (s *Service) confirmRepair(context.Context, admin.Empty) (admin.Empty, erro
 	if report.isPending() {
 		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the report of the last recovery is not final yet")
 	}
-	update := cluster.Update{Deletes: []string{topology.PartialTransactionsKey}}
+	update := system.Update{Deletes: []string{topology.PartialTransactionsKey}}
 	if !coordinator.GetTopology().MayHavePartialTransactions() {
 		return admin.Empty{}, coordinator.Update(update)
 	}

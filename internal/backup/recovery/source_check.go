@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -28,7 +28,7 @@ type sourceCheckRequest struct {
 
 // checkSources fails unless each node of plan can start to read the shards that it is to load. Once the plan is
 // committed, a node that cannot would retry for ever.
-func (s *Service) checkSources(ctx context.Context, plan cluster.RecoveryPlan) error {
+func (s *Service) checkSources(ctx context.Context, plan reform.RecoveryPlan) error {
 	current := s.Member.GetTopology()
 	type reader struct {
 		node     base.NodeID

@@ -10,6 +10,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -43,8 +45,8 @@ func readWatermarks(records record.Scanner, shard base.ShardID, shardCount int) 
 }
 
 // hasUncommittedEnd reports whether plan re-forms shard from a log whose last entries the old group may have replaced.
-func hasUncommittedEnd(plan cluster.RecoveryPlan, shard base.ShardID) bool {
-	return slices.ContainsFunc(plan.Shards, func(recovery cluster.ShardRecovery) bool {
+func hasUncommittedEnd(plan reform.RecoveryPlan, shard base.ShardID) bool {
+	return slices.ContainsFunc(plan.Shards, func(recovery reform.ShardRecovery) bool {
 		return recovery.ID == shard && !recovery.IsComplete && recovery.Source == "" && recovery.LastIndex > recovery.CompleteIndex
 	})
 }
@@ -63,15 +65,15 @@ func loadWatermarks(coordinator *cluster.Coordinator) (watermarks survivorWaterm
 }
 
 // mergeWatermarks returns the document for the recovery of plan. A shard that still awaits an earlier redo keeps its entry, unless it is loaded from a cut.
-func mergeWatermarks(coordinator *cluster.Coordinator, plan Report) (cluster.Put, error) {
+func mergeWatermarks(coordinator *cluster.Coordinator, plan Report) (system.Put, error) {
 	earlier, err := loadWatermarks(coordinator)
 	if err != nil {
-		return cluster.Put{}, err
+		return system.Put{}, err
 	}
 	merged := survivorWatermarks{}
 	maps.Copy(merged, plan.watermarks)
 	for group, watermarks := range earlier {
-		isLoaded := slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool { return shard.ID == group.Shard() && shard.Source != "" })
+		isLoaded := slices.ContainsFunc(plan.Shards, func(shard reform.ShardRecovery) bool { return shard.ID == group.Shard() && shard.Source != "" })
 		if !isLoaded && coordinator.GetTopology().IsRedoPending(group) {
 			merged[group] = watermarks
 		}
@@ -82,5 +84,5 @@ func mergeWatermarks(coordinator *cluster.Coordinator, plan Report) (cluster.Put
 		return count > maxWatermarkCount
 	})
 	value, err := json.Marshal(merged)
-	return cluster.Put{Key: watermarksKey, Value: s2.EncodeBetter(nil, value)}, err
+	return system.Put{Key: watermarksKey, Value: s2.EncodeBetter(nil, value)}, err
 }

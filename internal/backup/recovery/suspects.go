@@ -16,7 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -41,7 +41,7 @@ type searchEnvironment interface {
 	getShardCount() int
 	readShard(group base.GroupID, read func(record.Scanner) error) error
 	// hasReplacedEntry reports whether the local replica of group has committed an entry of another term at saved.Index.
-	hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool
+	hasReplacedEntry(group base.GroupID, saved reform.LogPosition) bool
 	decideAttempts(home base.GroupID, ids [][]byte)
 	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)
 	callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error)
@@ -57,7 +57,7 @@ type suspectSearch struct{ searchEnvironment }
 
 // searchRequest asks a node for the suspects of its replicas of Shards.
 type searchRequest struct {
-	Plan       cluster.RecoveryPlan
+	Plan       reform.RecoveryPlan
 	Generation base.Generation
 	Shards     []base.ShardID
 	// Readers holds the node to read each shard on. A shard without a surviving replica is absent.
@@ -69,7 +69,7 @@ type searchRequest struct {
 	// NeedsTerms asks for searchResult.AttemptTerms and Watermarks.
 	NeedsTerms bool `json:",omitempty"`
 	// CutPositions has entries that each of these shards must have committed.
-	CutPositions map[base.ShardID]cluster.LogPosition `json:",omitempty"`
+	CutPositions map[base.ShardID]reform.LogPosition `json:",omitempty"`
 	// HasRedo is that of the Report.
 	HasRedo bool `json:",omitempty"`
 }
@@ -91,7 +91,7 @@ func (r *searchResult) addAttemptTerm(home base.ShardID, term uint64) {
 
 // lookupRequest asks for the outcomes of Suspects, which have the same MissingShard.
 type lookupRequest struct {
-	Plan       cluster.RecoveryPlan
+	Plan       reform.RecoveryPlan
 	Generation base.Generation
 	Suspects   []Suspect
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -89,7 +89,7 @@ func (c *testCluster) recoverRandomShards(cutIndexes map[base.NodeID]uint64) Rep
 	for _, lost := range lostNodes {
 		lastIndex := uint64(max(len(lost.log)-c.random.IntN(1<<c.random.IntN(7)), 0))
 		commitIndex := lastIndex - min(lastIndex, c.random.Uint64N(8))
-		shard := cluster.ShardRecovery{ID: base.ShardID(lost.id), CompleteIndex: lastIndex, CommitIndex: commitIndex, LastIndex: lastIndex, Term: lost.term + 1<<20}
+		shard := reform.ShardRecovery{ID: base.ShardID(lost.id), CompleteIndex: lastIndex, CommitIndex: commitIndex, LastIndex: lastIndex, Term: lost.term + 1<<20}
 		if cutIndex := cutIndexes[lost.id]; cutIndex > lastIndex {
 			shard.Source, shard.CompleteIndex, shard.CommitIndex, shard.LastIndex = "cut", cutIndex, 0, cutIndex
 			if c.random.IntN(2) == 0 {
@@ -186,13 +186,13 @@ func newCommittedCluster(t *testing.T, homeTerm uint64) *testCluster {
 
 func TestOnlyALostGrantOrRecordIsReported(t *testing.T) {
 	for _, test := range []struct {
-		lost     cluster.ShardRecovery
+		lost     reform.ShardRecovery
 		expected string
 	}{
-		{cluster.ShardRecovery{ID: 1}, "committed on 2, missing on 1, recorded: false"},
-		{cluster.ShardRecovery{ID: 2}, "committed on 1, missing on 2, recorded: true"},
-		{cluster.ShardRecovery{ID: 2, CompleteIndex: 1}, ""},
-		{cluster.ShardRecovery{ID: 3}, ""},
+		{reform.ShardRecovery{ID: 1}, "committed on 2, missing on 1, recorded: false"},
+		{reform.ShardRecovery{ID: 2}, "committed on 1, missing on 2, recorded: true"},
+		{reform.ShardRecovery{ID: 2, CompleteIndex: 1}, ""},
+		{reform.ShardRecovery{ID: 3}, ""},
 	} {
 		c, report := newCommittedCluster(t, 1), Report{Generation: 1}
 		report.Shards = append(report.Shards, test.lost)
@@ -213,8 +213,8 @@ func TestOnlyALostGrantOrRecordIsReported(t *testing.T) {
 func TestReportCoversTheTransactionsBetweenTwoRecoveries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, first, second := newCommittedCluster(t, 1<<20), Report{Generation: 1}, Report{Generation: 1}
-		first.Shards = []cluster.ShardRecovery{{ID: 1, Term: 1 << 20}}
-		second.Shards = []cluster.ShardRecovery{{ID: 1, Term: 2 << 20}, {ID: 2, Term: 1 << 20, LastIndex: uint64(len(c.nodes[1].log))}}
+		first.Shards = []reform.ShardRecovery{{ID: 1, Term: 1 << 20}}
+		second.Shards = []reform.ShardRecovery{{ID: 1, Term: 2 << 20}, {ID: 2, Term: 1 << 20, LastIndex: uint64(len(c.nodes[1].log))}}
 		second.addUnfinished(first)
 		c.startNode(1, 2<<20, nil)
 		c.mustSucceed(c.search.searchReformedShards(t.Context(), &second, testReaders))
@@ -228,7 +228,7 @@ func TestExpiredEvidenceGivesATimeRange(t *testing.T) {
 	c, report := newCommittedCluster(t, 1), Report{Generation: 1}
 	commitTime := c.nodes[0].GetWallTime()
 	c.runFor(25 * time.Minute)
-	report.Shards = []cluster.ShardRecovery{{ID: 2, Term: 1 << 20}}
+	report.Shards = []reform.ShardRecovery{{ID: 2, Term: 1 << 20}}
 	c.startNode(2, 1, nil)
 	c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders))
 	if len(report.Transactions) != 0 || report.UnlistedUntil.Before(commitTime) {
@@ -239,10 +239,10 @@ func TestExpiredEvidenceGivesATimeRange(t *testing.T) {
 func TestFallbackToBeforeALoadedCutGivesATimeRange(t *testing.T) {
 	var earlier Report
 	cutTime := time.Unix(1000, 0)
-	earlier.Shards = []cluster.ShardRecovery{{ID: 1, Source: "cut", CompleteTime: cutTime}}
+	earlier.Shards = []reform.ShardRecovery{{ID: 1, Source: "cut", CompleteTime: cutTime}}
 	for _, fallback := range []time.Duration{0, time.Second} {
 		var report Report
-		report.Shards = []cluster.ShardRecovery{{ID: 2, CompleteTime: cutTime.Add(-fallback)}}
+		report.Shards = []reform.ShardRecovery{{ID: 2, CompleteTime: cutTime.Add(-fallback)}}
 		if report.addMissingEvidence(earlier); report.UnlistedUntil.After(cutTime) != (fallback > 0) {
 			t.Errorf("fallback of %v before the cut at %v: UnlistedUntil = %v", fallback, cutTime, report.UnlistedUntil)
 		}
@@ -257,15 +257,15 @@ func TestLoadedCutCountsUntilItsShardIsLoadedAgain(t *testing.T) {
 	cutTime := time.Unix(1000, 0)
 	earlier, olderTime := Report{EarlierCutTimes: map[base.ShardID]time.Time{1: cutTime}}, cutTime.Add(-time.Second)
 	for name, test := range map[string]struct {
-		shards             []cluster.ShardRecovery
+		shards             []reform.ShardRecovery
 		isUnlistedExpected bool
 	}{
-		"another shard":         {[]cluster.ShardRecovery{{ID: 2, CompleteTime: olderTime}}, true},
-		"the loaded shard":      {[]cluster.ShardRecovery{{ID: 1, CompleteTime: olderTime}}, false},
-		"both from survivors":   {[]cluster.ShardRecovery{{ID: 1, CompleteTime: cutTime}, {ID: 2, CompleteTime: olderTime}}, true},
-		"both from another cut": {[]cluster.ShardRecovery{{ID: 1, Source: "cut", CompleteTime: olderTime}, {ID: 2, Source: "cut", CompleteTime: olderTime}}, false},
+		"another shard":         {[]reform.ShardRecovery{{ID: 2, CompleteTime: olderTime}}, true},
+		"the loaded shard":      {[]reform.ShardRecovery{{ID: 1, CompleteTime: olderTime}}, false},
+		"both from survivors":   {[]reform.ShardRecovery{{ID: 1, CompleteTime: cutTime}, {ID: 2, CompleteTime: olderTime}}, true},
+		"both from another cut": {[]reform.ShardRecovery{{ID: 1, Source: "cut", CompleteTime: olderTime}, {ID: 2, Source: "cut", CompleteTime: olderTime}}, false},
 	} {
-		report := Report{RecoveryPlan: cluster.RecoveryPlan{Shards: test.shards}}
+		report := Report{RecoveryPlan: reform.RecoveryPlan{Shards: test.shards}}
 		if report.addMissingEvidence(earlier); report.UnlistedUntil.IsZero() == test.isUnlistedExpected {
 			t.Errorf("%s: UnlistedUntil = %v, expected a time: %t", name, report.UnlistedUntil, test.isUnlistedExpected)
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -36,8 +36,8 @@ func visitTransactions(records record.Scanner, shard base.ShardID, shardCount in
 }
 
 // hasLossFrom reports whether a shard of plan may lack the writes from startTime on.
-func hasLossFrom(plan cluster.RecoveryPlan, startTime time.Time) bool {
-	return slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool {
+func hasLossFrom(plan reform.RecoveryPlan, startTime time.Time) bool {
+	return slices.ContainsFunc(plan.Shards, func(shard reform.ShardRecovery) bool {
 		return shard.ID != topology.SystemShard && !shard.IsComplete && !shard.CompleteTime.After(startTime)
 	})
 }
@@ -51,10 +51,10 @@ func hasLegacyCommit(records record.Scanner, group base.GroupID, shardCount int)
 }
 
 // listInheritedAttempts returns the attempts from before plan that are staged in records, a state of home.
-func listInheritedAttempts(records record.Scanner, home base.ShardID, shardCount int, plan cluster.RecoveryPlan) (staged []Suspect, err error) {
+func listInheritedAttempts(records record.Scanner, home base.ShardID, shardCount int, plan reform.RecoveryPlan) (staged []Suspect, err error) {
 	for _, kind := range [...]record.Kind{record.KindTransaction, record.KindBucketedTransaction} {
 		err = cmp.Or(err, visitTransactions(records, home, shardCount, kind, func(id []byte, transaction record.Transaction) {
-			isReformedSince := func(shard cluster.ShardRecovery) bool {
+			isReformedSince := func(shard reform.ShardRecovery) bool {
 				return shard.ID == home && shard.Term > transaction.Attempt.Term
 			}
 			if transaction.Outcome == record.OutcomeStaged && slices.ContainsFunc(plan.Shards, isReformedSince) {

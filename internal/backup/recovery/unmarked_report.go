@@ -7,6 +7,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -23,14 +24,14 @@ func (s *Service) markUnrepairedReport(coordinator *cluster.Coordinator) error {
 	}
 	restored, err := restore.FindRestoredPlan(coordinator, current.Generation)
 	if documents := report.buildMissingMarks(current, restored); err == nil && len(documents) > 0 {
-		err = coordinator.Update(cluster.Update{Puts: documents})
+		err = coordinator.Update(system.Update{Puts: documents})
 	}
 	return err
 }
 
 // buildMissingMarks returns the topology.UnmarkedCuts, and the mark if the current data is among them. restored is the
 // plan that created the current generation, or zero.
-func (r *Report) buildMissingMarks(current *topology.Topology, restored restore.Plan) []cluster.Put {
+func (r *Report) buildMissingMarks(current *topology.Topology, restored restore.Plan) []system.Put {
 	isHandled := r.HasRedo || !r.RepairTime.IsZero() || current.MayHavePartialTransactions() || current.Documents[topology.UnmarkedCutsKey] != nil
 	hasFindings, isSalvaged := r.IsFinal && r.NeedsRepair(), restored.HasPartialMark() && !restored.MayHavePartialTransactions
 	if isHandled || !hasFindings && !isSalvaged {
@@ -42,12 +43,12 @@ func (r *Report) buildMissingMarks(current *topology.Topology, restored restore.
 	} else if r.UnlistedUntil.IsZero() { // Otherwise it can stand for an earlier report.
 		cuts.StartTime = r.StartTime
 	}
-	var documents []cluster.Put
+	var documents []system.Put
 	hasRestoredOwnCut := strings.HasPrefix(restored.SnapshotID, current.ClusterID) && restored.CutTime.After(cuts.StartTime)
 	if r.Generation == current.Generation || isSalvaged || hasRestoredOwnCut {
 		cuts.LastGeneration = current.Generation
-		documents = append(documents, cluster.Put{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)})
+		documents = append(documents, system.Put{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)})
 	}
 	value, _ := json.Marshal(cuts) // It has only valid times and an integer.
-	return append(documents, cluster.Put{Key: topology.UnmarkedCutsKey, Value: value})
+	return append(documents, system.Put{Key: topology.UnmarkedCutsKey, Value: value})
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -86,14 +88,14 @@ func adoptPartialMark(coordinator *cluster.Coordinator, newest *repository.Manif
 		report.Generation, report.Transactions = current.Generation, append([]Suspect{}, report.Transactions...)
 	}
 	report.EarlierUnlistedUntil = fault.Now().UTC()
-	return storeReport(coordinator, report, cluster.Update{Puts: []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}})
+	return storeReport(coordinator, report, system.Update{Puts: []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}})
 }
 
-// trackMarkedCuts returns the mark of each cut by its cluster.Backup.ID. Later calls of backup.FindIntact extend the result.
-func trackMarkedCuts(backup *cluster.Backup) map[string]bool {
+// trackMarkedCuts returns the mark of each cut by its reform.Backup.ID. Later calls of backup.FindIntact extend the result.
+func trackMarkedCuts(backup *reform.Backup) map[string]bool {
 	isMarked := map[string]bool{backup.ID: backup.MayHavePartialTransactions}
 	if findIntact := backup.FindIntact; findIntact != nil {
-		backup.FindIntact = func(shard base.ShardID) (cluster.Backup, error) {
+		backup.FindIntact = func(shard base.ShardID) (reform.Backup, error) {
 			intact, err := findIntact(shard)
 			isMarked[intact.ID] = intact.MayHavePartialTransactions
 			return intact, err

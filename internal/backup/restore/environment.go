@@ -8,7 +8,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -54,8 +54,8 @@ type Term interface {
 	Context() context.Context
 	GetTerm() uint64
 	GetTopology() *topology.Topology
-	Get(key string) (document cluster.Document, isFound bool, err error)
-	Update(update cluster.Update) error
+	Get(key string) (document system.Document, isFound bool, err error)
+	Update(update system.Update) error
 	Confirm() error
 	FenceAbsentNodes(ctx context.Context, lostNodes []base.NodeID, ignoresRepository bool) error
 }

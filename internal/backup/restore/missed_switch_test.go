@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -19,7 +19,7 @@ type singleUpdateTerm struct {
 
 func (t singleUpdateTerm) Context() context.Context { return t.getContext() }
 
-func (t singleUpdateTerm) Update(update cluster.Update) error {
+func (t singleUpdateTerm) Update(update system.Update) error {
 	t.cancel()
 	return t.memoryTerm.Update(update)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -76,7 +76,7 @@ func (c *Coordinator) advanceOperation(ctx context.Context, operation Operation)
 		err = c.changeState(previous, operation, planned)
 	}
 	// A term can outlast ErrNotCoordinator, as in an election that this node wins again. Run then repeats the phase.
-	if err == nil || ctx.Err() != nil || errors.Is(err, cluster.ErrNotCoordinator) || !previous.canRollBack() {
+	if err == nil || ctx.Err() != nil || errors.Is(err, system.ErrNotCoordinator) || !previous.canRollBack() {
 		return err
 	}
 	operation.State, operation.Reason = StateRollingBack, err.Error()

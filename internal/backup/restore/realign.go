@@ -3,7 +3,7 @@ package restore
 import (
 	"fmt"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -66,5 +66,5 @@ func (s *stateChange) realignState(current *topology.Topology) {
 	}
 	s.notice.EndedID = max(s.getLast().ID, s.notice.EndedID) + unknownOperationCount
 	s.LastGeneration = max(s.LastGeneration, s.notice.AbandonedGeneration, current.Generation) + unknownGenerationCount
-	s.notice.UnfenceEpoch, s.notice.AbandonedGeneration, s.update.Replacement = s.notice.EndedID, s.LastGeneration, &cluster.Replacement{}
+	s.notice.UnfenceEpoch, s.notice.AbandonedGeneration, s.update.Replacement = s.notice.EndedID, s.LastGeneration, &system.Replacement{}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -40,10 +40,10 @@ type fixedTopologyTerm struct {
 }
 
 func (t fixedTopologyTerm) GetTopology() *topology.Topology { return t.topology }
-func (fixedTopologyTerm) Update(cluster.Update) error       { return nil }
+func (fixedTopologyTerm) Update(system.Update) error        { return nil }
 
-func (fixedTopologyTerm) Get(string) (cluster.Document, bool, error) {
-	return cluster.Document{}, false, nil
+func (fixedTopologyTerm) Get(string) (system.Document, bool, error) {
+	return system.Document{}, false, nil
 }
 
 func TestRemovalOfFencesFailsIfTheTopologyLacksItsNotice(t *testing.T) {
@@ -77,12 +77,12 @@ type memoryTerm struct {
 
 func (t memoryTerm) GetTopology() *topology.Topology { return t.editor.Topology }
 
-func (t memoryTerm) Get(key string) (cluster.Document, bool, error) {
+func (t memoryTerm) Get(key string) (system.Document, bool, error) {
 	value, isFound := t.editor.Documents[key]
-	return cluster.Document{Value: value}, isFound, nil
+	return system.Document{Value: value}, isFound, nil
 }
 
-func (t memoryTerm) Update(update cluster.Update) error {
+func (t memoryTerm) Update(update system.Update) error {
 	for _, put := range update.Puts {
 		t.editor.SetDocument(put.Key, put.Value)
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -52,7 +52,7 @@ func (c *Coordinator) replanStaging(ctx context.Context, operation *Operation, p
 			return errSuperseded
 		}
 		*running = next
-		change.update.Puts, change.update.Deletes = []cluster.Put{encodeDocument(placementKey, revised)}, listDelaysKeys(planned.Layout)
+		change.update.Puts, change.update.Deletes = []system.Put{encodeDocument(placementKey, revised)}, listDelaysKeys(planned.Layout)
 		return nil
 	})
 	if err == nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -24,7 +24,7 @@ type salvageStub struct {
 func (s salvageStub) GetTerm() uint64                 { return 1 }
 func (s salvageStub) GetTopology() *topology.Topology { return s.current }
 
-func (salvageStub) Get(string) (cluster.Document, bool, error) { return cluster.Document{}, false, nil }
+func (salvageStub) Get(string) (system.Document, bool, error) { return system.Document{}, false, nil }
 
 func (salvageStub) ShardQuery(context.Context, base.NodeID, ShardQueryRequest) (ShardQueryResponse, error) {
 	return ShardQueryResponse{}, nil

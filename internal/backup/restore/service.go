@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -88,10 +89,10 @@ func NewService(config Config) *Service {
 		}
 		return nil, err
 	})
-	cluster.HandleFromMember(s.Transport, stageMethod, s.core.HandleStage)
-	cluster.HandleFromMember(s.Transport, shardQueryMethod, s.core.HandleShardQuery)
-	cluster.HandleFromMember(s.Transport, locateMethod, s.core.HandleLocate)
-	cluster.HandleFromMember(s.Transport, salvageMethod, s.core.HandleSalvage)
+	system.HandleFromMember(s.Transport, stageMethod, s.core.HandleStage)
+	system.HandleFromMember(s.Transport, shardQueryMethod, s.core.HandleShardQuery)
+	system.HandleFromMember(s.Transport, locateMethod, s.core.HandleLocate)
+	system.HandleFromMember(s.Transport, salvageMethod, s.core.HandleSalvage)
 	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })
 	handleOnCoordinator(s, PlanRoute, (*Coordinator).HandlePlan)
 	handleOnCoordinator(s, StartRoute, (*Coordinator).HandleStart)
@@ -122,7 +123,7 @@ func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Re
 	route.Handle(s.Admin, func(ctx context.Context, request Request) (response Response, err error) {
 		term := s.Member.GetCoordinator()
 		if term == nil {
-			return response, cluster.ErrNotCoordinator
+			return response, system.ErrNotCoordinator
 		}
 		return handle(s.core.GetCoordinator(term), ctx, request)
 	})

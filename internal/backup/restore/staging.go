@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -155,7 +155,7 @@ func (c *Coordinator) storeDelays(operationID uint64, node base.NodeID, delays s
 		if running := change.getRunning(); running == nil || running.ID != operationID {
 			return errSuperseded
 		}
-		change.update.Puts = []cluster.Put{encodeDocument(formatDelaysKey(node), delays)}
+		change.update.Puts = []system.Put{encodeDocument(formatDelaysKey(node), delays)}
 		return nil
 	})
 }

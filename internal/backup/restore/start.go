@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -77,7 +77,7 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 			if err := c.assignGeneration(change, &operation, &planned); err != nil {
 				return err
 			}
-			change.update.Replacement = &cluster.Replacement{IsRunning: true}
+			change.update.Replacement = &system.Replacement{IsRunning: true}
 		}
 		change.putRequest(storedRequest{ID: request.RequestID, OperationID: operation.ID})
 		change.Operations = append(change.Operations[max(0, len(change.Operations)+1-historyLength):], operation)

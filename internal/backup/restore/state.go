@@ -9,7 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -23,7 +23,7 @@ const (
 	placementKey = "restore/placement"
 	// retainedKey holds the placement of storedState.Retained.
 	retainedKey = "restore/retained"
-	noticeKey   = cluster.SharedPrefix + "restore"
+	noticeKey   = system.SharedPrefix + "restore"
 )
 
 // errSuperseded means that the operation changed state, by a cancellation, while a phase ran.
@@ -92,12 +92,12 @@ func readNotice(current *topology.Topology) (result notice, err error) {
 	return result, err
 }
 
-func encodeDocument[Document storedState | storedPlacement | notice | stagingDelays](key string, document Document) cluster.Put {
+func encodeDocument[Document storedState | storedPlacement | notice | stagingDelays](key string, document Document) system.Put {
 	value, err := json.Marshal(document)
 	if err != nil {
 		panic(fmt.Sprintf("encode document %q: %v", key, err))
 	}
-	return cluster.Put{Key: key, Value: value}
+	return system.Put{Key: key, Value: value}
 }
 
 // Coordinator runs restores during one term. No other writer of the documents exists during the
@@ -158,7 +158,7 @@ func (c *Coordinator) loadPlacement(key string) (placement storedPlacement, err 
 type stateChange struct {
 	storedState
 	notice notice
-	update cluster.Update
+	update system.Update
 }
 
 // discardRetained makes the nodes erase the shards that they keep for a repetition.
@@ -215,17 +215,17 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 		case StateStaging, StateSafetySnapshot:
 			return nil
 		case StateFencing:
-			change.update.Replacement = &cluster.Replacement{IsRunning: true, FencedShards: planned.UnavailableShards}
+			change.update.Replacement = &system.Replacement{IsRunning: true, FencedShards: planned.UnavailableShards}
 			return nil
 		case StateStarting:
-			change.update.Layout, change.update.Replacement, change.notice.UnfenceEpoch = &planned.Layout, &cluster.Replacement{}, 0
+			change.update.Layout, change.update.Replacement, change.notice.UnfenceEpoch = &planned.Layout, &system.Replacement{}, 0
 			if next.MayHavePartialTransactions {
-				change.update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(planned.Layout.Generation)}}
+				change.update.Puts = []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(planned.Layout.Generation)}}
 			}
 		case StateRollingBack:
-			change.update.Replacement = &cluster.Replacement{}
+			change.update.Replacement = &system.Replacement{}
 			if next.IsResumable {
-				change.Retained, change.update.Puts = &next, []cluster.Put{encodeDocument(retainedKey, planned)}
+				change.Retained, change.update.Puts = &next, []system.Put{encodeDocument(retainedKey, planned)}
 				change.Retained.EndTime = c.GetWallTime()
 			} else {
 				change.notice.AbandonedGeneration = max(change.notice.AbandonedGeneration, next.Generation)

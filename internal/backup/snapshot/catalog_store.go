@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -52,7 +53,7 @@ func loadCatalog(system *cluster.Coordinator) (catalog.Catalog, error) {
 	return decodeCatalog(documents)
 }
 
-func decodeCatalog(documents []cluster.Document) (result catalog.Catalog, err error) {
+func decodeCatalog(documents []system.Document) (result catalog.Catalog, err error) {
 	var chains []chainDocument
 	var encodedHeader []byte
 	header := headerDocument{Version: catalogVersion}
@@ -96,7 +97,7 @@ func decodeCatalog(documents []cluster.Document) (result catalog.Catalog, err er
 	return result, err
 }
 
-func appendDecoded[Element any](list []Element, document cluster.Document) ([]Element, error) {
+func appendDecoded[Element any](list []Element, document system.Document) ([]Element, error) {
 	var element Element
 	err := json.Unmarshal(document.Value, &element)
 	return append(list, element), err
@@ -114,9 +115,9 @@ func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) 
 	return system.Update(update)
 }
 
-func encodeCatalogChanges(previous, next *catalog.Catalog) (cluster.Update, error) {
+func encodeCatalogChanges(previous, next *catalog.Catalog) (system.Update, error) {
 	header, err := json.Marshal(headerDocument{Version: catalogVersion, Header: next.Header})
-	update := cluster.Update{Puts: []cluster.Put{{Key: headerKey, Value: header}}}
+	update := system.Update{Puts: []system.Put{{Key: headerKey, Value: header}}}
 	err = cmp.Or(err,
 		addChanges(&update, previous.Attempts, next.Attempts, func(attempt *catalog.Attempt) string { return attemptPrefix + attempt.ID }),
 		addChanges(&update, previous.Requests, next.Requests, func(request *catalog.Request) string { return requestPrefix + request.ID }),
@@ -129,7 +130,7 @@ func encodeCatalogChanges(previous, next *catalog.Catalog) (cluster.Update, erro
 	return update, err
 }
 
-func addChainChanges(update *cluster.Update, previous, next []catalog.Chain) error {
+func addChainChanges(update *system.Update, previous, next []catalog.Chain) error {
 	listChanged := func(chains, others []catalog.Chain) (documents []chainDocument) {
 		for index, chain := range chains {
 			if chain != (catalog.Chain{}) && (index >= len(others) || chain != others[index]) {
@@ -146,16 +147,16 @@ func isSameList[Element any](previous, next []Element) bool {
 	return len(previous) == len(next) && (len(next) == 0 || &previous[0] == &next[0])
 }
 
-func addIndexes(update *cluster.Update, previous, next []uint64) error {
+func addIndexes(update *system.Update, previous, next []uint64) error {
 	if isSameList(previous, next) {
 		return nil
 	}
 	value, err := json.Marshal(next)
-	update.Puts = append(update.Puts, cluster.Put{Key: indexesKey, Value: value})
+	update.Puts = append(update.Puts, system.Put{Key: indexesKey, Value: value})
 	return err
 }
 
-func addChanges[Element any](update *cluster.Update, previous, next []Element, getKey func(*Element) string) error {
+func addChanges[Element any](update *system.Update, previous, next []Element, getKey func(*Element) string) error {
 	if isSameList(previous, next) {
 		return nil
 	}
@@ -170,7 +171,7 @@ func addChanges[Element any](update *cluster.Update, previous, next []Element, g
 			if err != nil {
 				return fmt.Errorf("encode document %s: %w", key, err)
 			}
-			update.Puts = append(update.Puts, cluster.Put{Key: key, Value: value})
+			update.Puts = append(update.Puts, system.Put{Key: key, Value: value})
 		}
 		delete(removed, key)
 	}

@@ -8,19 +8,19 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/export"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 func TestAdoptingAMergeRewritesOnlyItsChains(t *testing.T) {
 	const shardCount = 12_000
-	documents := map[string]cluster.Document{}
+	documents := map[string]system.Document{}
 	var previous catalog.Catalog
 	store := func(next catalog.Catalog) (byteCount int) {
 		t.Helper()
 		update, encodeErr := encodeCatalogChanges(&previous, &next)
 		for _, put := range update.Puts {
-			documents[put.Key], byteCount = cluster.Document{Key: put.Key, Value: put.Value}, byteCount+len(put.Key)+len(put.Value)
+			documents[put.Key], byteCount = system.Document{Key: put.Key, Value: put.Value}, byteCount+len(put.Key)+len(put.Value)
 		}
 		for _, key := range update.Deletes {
 			delete(documents, key)

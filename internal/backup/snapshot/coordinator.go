@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -259,7 +260,7 @@ func (c *coordinator) waitUntil(ctx context.Context, condition func() bool) erro
 		select {
 		case <-changed:
 		case <-c.ctx.Done():
-			return cluster.ErrNotCoordinator
+			return system.ErrNotCoordinator
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -269,7 +270,7 @@ func (c *coordinator) waitUntil(ctx context.Context, condition func() bool) erro
 // update runs a command of the manager, waits until its effect is durable, and returns the header.
 func (c *coordinator) update(ctx context.Context, command func(now catalog.Clock) ([]catalog.Action, error)) (header catalog.Header, err error) {
 	var requiredVersion uint64
-	err = cluster.ErrNotCoordinator
+	err = system.ErrNotCoordinator
 	c.handle(func(now catalog.Clock) (actions []catalog.Action) {
 		actions, err = command(now)
 		requiredVersion, _ = c.manager.GetVersions()

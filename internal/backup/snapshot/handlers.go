@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -65,7 +65,7 @@ func handleQuery[Response any](s *Service, server *admin.Server, route admin.Rou
 	handleRoute(s, server, route, func(c *coordinator, _ context.Context, _ admin.Empty) (Response, error) {
 		response := query(c)
 		if c.system.Confirm() != nil {
-			return response, cluster.ErrNotCoordinator
+			return response, system.ErrNotCoordinator
 		}
 		return response, nil
 	})

@@ -6,17 +6,17 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 func TestReinstatedCutsSurviveAHeaderOfThePreviousRelease(t *testing.T) {
 	stored := catalog.Catalog{Header: catalog.Header{ReinstatedCuts: repository.ReinstatedCuts{{First: 8, Last: 9}, {First: 11, Last: 12}}}}
 	update, err := encodeCatalogChanges(&catalog.Catalog{}, &stored)
-	documents := []cluster.Document{{Key: headerKey, Value: []byte(`{"version":2}`)}}
+	documents := []system.Document{{Key: headerKey, Value: []byte(`{"version":2}`)}}
 	for _, put := range slices.Backward(update.Puts) {
 		if put.Key != headerKey {
-			documents = append(documents, cluster.Document{Key: put.Key, Value: put.Value})
+			documents = append(documents, system.Document{Key: put.Key, Value: put.Value})
 		}
 	}
 	decoded, decodeErr := decodeCatalog(documents)

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -49,7 +49,7 @@ func (c *coordinator) handleScrub(ctx context.Context, request ScrubRequest) (Sc
 	maps.DeleteFunc(c.requestedScrubs, func(_ string, other *requestedScrub) bool { return other == pass })
 	c.mutex.Unlock()
 	if c.ctx.Err() != nil {
-		return ScrubReport{}, cluster.ErrNotCoordinator
+		return ScrubReport{}, system.ErrNotCoordinator
 	}
 	return pass.report, pass.err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -140,7 +141,7 @@ func runOnCoordinator[Result any](ctx context.Context, s *Service, run func(*coo
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	return result, cluster.ErrNotCoordinator
+	return result, system.ErrNotCoordinator
 }
 
 func (s *Service) getMonotonicTime() time.Duration { return time.Since(s.startTime) }

@@ -23,7 +23,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -392,4 +392,4 @@ func (c *testClient) expectClosed() {
 
 func (*fakeCluster) CheckServing() error { return nil }
 
-func (*fakeCluster) GetMissedPause() *cluster.MissedPause { return nil }
+func (*fakeCluster) GetMissedPause() *lease.MissedPause { return nil }

@@ -21,7 +21,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -59,7 +59,7 @@ var DefaultLimits = Limits{
 type Membership interface {
 	// CheckServing returns why the node must not answer clients, or nil. It must be cheap.
 	CheckServing() error
-	GetMissedPause() *cluster.MissedPause
+	GetMissedPause() *lease.MissedPause
 	GetID() base.NodeID
 	GetTopology() *topology.Topology
 	Changes() <-chan struct{}

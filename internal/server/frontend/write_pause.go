@@ -10,6 +10,8 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/lease"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -17,7 +19,7 @@ import (
 )
 
 const (
-	writePauseKey = cluster.WritePauseKey
+	writePauseKey = system.WritePauseKey
 	// maxWritePauseBytes bounds that document.
 	maxWritePauseBytes = 2 << 10
 )
@@ -53,7 +55,7 @@ var saveTopologyMethod = transport.Method[uint64, struct{}]{Name: "frontend.save
 // cachedWritePause is the decoded pause of one topology.
 type cachedWritePause struct {
 	topology *topology.Topology
-	missed   *cluster.MissedPause
+	missed   *lease.MissedPause
 	WritePause
 }
 
@@ -91,16 +93,16 @@ func (s *Server) checkWritePause(user *auth.User) error {
 // setWritePause implements SetWritePauseRoute.
 func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordinator, pause WritePause) (WritePauseResult, error) {
 	if coordinator == nil {
-		return WritePauseResult{}, cluster.ErrNotCoordinator
+		return WritePauseResult{}, system.ErrNotCoordinator
 	}
 	pause.User, pause.Time = admin.GetUserName(ctx), time.Now().UTC()
 	document, err := json.Marshal(pause)
 	if err != nil || len(document) > maxWritePauseBytes {
 		return WritePauseResult{}, admin.Errorf(admin.ErrInvalid, "the reason and the exempt users exceed the limit of %d bytes", maxWritePauseBytes)
 	}
-	update := cluster.Update{Deletes: []string{writePauseKey}}
+	update := system.Update{Deletes: []string{writePauseKey}}
 	if pause.IsPaused {
-		update = cluster.Update{Puts: []cluster.Put{{Key: writePauseKey, Value: document}}}
+		update = system.Update{Puts: []system.Put{{Key: writePauseKey, Value: document}}}
 	}
 	if err := coordinator.Update(update); err != nil {
 		return WritePauseResult{}, err

@@ -3,7 +3,7 @@ package node
 import (
 	"net"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/server/console"
 )
@@ -19,7 +19,7 @@ func (n *Node) serveAdmin() {
 		GetClusterID:     n.getClusterID,
 		UpdateRequestLog: (&requestLog{member: n.Member}).updateLog,
 		CheckReady:       n.checkReady,
-		RetryableErrors:  []error{cluster.ErrNotCoordinator},
+		RetryableErrors:  []error{system.ErrNotCoordinator},
 	})
 	n.Admin.SetStarting(true)
 	n.Member.HandleRoutes(n.Admin)

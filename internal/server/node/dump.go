@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
@@ -36,9 +36,9 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 	if _, err := rollback.CheckOrigin(directory); err != nil {
 		return err
 	}
-	cached, self, err := cluster.ReadCachedTopology(directory, identity)
+	cached, self, err := system.ReadCachedTopology(directory, identity)
 	if cached == nil {
-		return cmp.Or(err, cluster.ErrNotInitialized)
+		return cmp.Or(err, system.ErrNotInitialized)
 	}
 	n := &Node{Config: Config{MemoryBytes: DefaultMemoryBytes}, Environment: NewSystemEnvironment(), Budget: newBudget(DefaultMemoryBytes), Logger: slog.Default(), Directory: directory}
 	defer n.stop()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -59,7 +60,7 @@ func (n *Node) reportClientState() {
 		return json.Marshal(n.Frontend.GetWritePause())
 	})
 	var meter kv.LoadMeter
-	n.Member.SetLoadSource(func(group base.GroupID) (load cluster.ShardLoad) {
+	n.Member.SetLoadSource(func(group base.GroupID) (load health.ShardLoad) {
 		load.ReadsPerSecond, load.WritesPerSecond = meter.MeasureLoad(n.Store, group)
 		return load
 	})

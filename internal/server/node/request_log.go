@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -22,7 +23,7 @@ func (l *requestLog) updateLog(edit func([]admin.LoggedRequest) (_ []admin.Logge
 	defer l.mutex.Unlock()
 	coordinator := l.member.GetCoordinator()
 	if coordinator == nil {
-		return cluster.ErrNotCoordinator
+		return system.ErrNotCoordinator
 	}
 	var requests []admin.LoggedRequest
 	document, isFound, err := coordinator.Get(requestLogKey)
@@ -40,5 +41,5 @@ func (l *requestLog) updateLog(edit func([]admin.LoggedRequest) (_ []admin.Logge
 	if err != nil {
 		return err
 	}
-	return coordinator.Update(cluster.Update{Puts: []cluster.Put{{Key: requestLogKey, Value: value}}})
+	return coordinator.Update(system.Update{Puts: []system.Put{{Key: requestLogKey, Value: value}}})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -39,7 +39,7 @@ func (s *simulation) scheduleFinalization() {
 }
 
 func (c *coordinator) finalizeUpgrade() {
-	_ = c.commit(cluster.Update{}, func(editor *topology.Editor) error { // scheduleFinalization repeats it.
+	_ = c.commit(system.Update{}, func(editor *topology.Editor) error { // scheduleFinalization repeats it.
 		editor.ClusterVersion, editor.IsChanged = base.MaxClusterVersion, true
 		return nil
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 )
 
 // coordinator carries out the actions of the production catalog.Manager for one term.
@@ -49,7 +49,7 @@ func (p *process) tickCoordinator() {
 }
 
 // followLeadership mirrors that of cluster.Coordinator: the term continues if this node is elected
-// again within cluster.MaxLeaderlessDuration, and before another.
+// again within system.MaxLeaderlessDuration, and before another.
 func (c *coordinator) followLeadership(raftTerm uint64, isServing bool) {
 	p := c.process
 	switch leader := p.GetLeader(base.SystemGroup); {
@@ -61,7 +61,7 @@ func (c *coordinator) followLeadership(raftTerm uint64, isServing bool) {
 		}
 		c.raftTerm, c.leaderlessDeadline = raftTerm, 0
 	case c.leaderlessDeadline == 0:
-		c.leaderlessDeadline = p.GetElapsed() + cluster.MaxLeaderlessDuration
+		c.leaderlessDeadline = p.GetElapsed() + system.MaxLeaderlessDuration
 	case p.GetElapsed() >= c.leaderlessDeadline:
 		c.endTerm()
 	}

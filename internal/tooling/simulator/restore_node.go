@@ -11,7 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -143,7 +143,7 @@ func (n restoreNode) Salvage(ctx context.Context, node base.NodeID, request rest
 func (p *process) updateCatalog(ctx context.Context, command func(*catalog.Manager) ([]catalog.Action, error)) (*coordinator, error) {
 	c := p.coordinator
 	if c == nil || c.manager == nil || ctx.Err() != nil {
-		return nil, cluster.ErrNotCoordinator
+		return nil, system.ErrNotCoordinator
 	}
 	actions, err := command(c.manager)
 	if c.runActions(actions); err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 )
@@ -89,7 +89,7 @@ func (w *restoreWorkload) sendStartRequest(command *restoreCommand) {
 			}
 			if err == nil {
 				command.operationID = operation.ID
-			} else if !errors.Is(err, cluster.ErrNotCoordinator) && !errors.Is(err, admin.ErrUnavailable) {
+			} else if !errors.Is(err, system.ErrNotCoordinator) && !errors.Is(err, admin.ErrUnavailable) {
 				command.refusal = err
 			}
 		})

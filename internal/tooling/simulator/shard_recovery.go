@@ -8,7 +8,8 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -18,8 +19,8 @@ func (w *restoreWorkload) runShardRecovery() {
 	voters := w.placement.groups[1+w.random.IntN(w.shardCount)].target.Voters
 	order, lag := w.random.Perm(replicaCount), w.drawDuration(0, 2*time.Second)
 	// A system group that is re-formed from a lagging voter starts a new series of backups, which is not simulated.
-	system := w.placement.groups[0]
-	keepsSystemGroup := len(system.target.Voters) > replicaCount || !system.hasVoter(voters[order[1]].Node()) || !system.hasVoter(voters[order[2]].Node())
+	systemShard := w.placement.groups[0]
+	keepsSystemGroup := len(systemShard.target.Voters) > replicaCount || !systemShard.hasVoter(voters[order[1]].Node()) || !systemShard.hasVoter(voters[order[2]].Node())
 	if keepsSystemGroup && w.drawChance(80) {
 		w.degradeLinks(w.getNode(voters[order[0]].Node()), 2, lag, linkState{lossPercent: 100})
 	}
@@ -39,7 +40,7 @@ func (w *restoreWorkload) runShardRecovery() {
 	w.checksum.lossyGenerations[w.getGeneration()] = true
 	suspects, transactions := w.listSuspects(plan, false), w.excuseLostWrites(plan)
 	w.runOnCoordinator(func(c *coordinator) {
-		c.process.Go(func() { w.fail(c.Update(cluster.Update{Recovery: &plan, RecoveryVersion: c.GetTopology().Version})) })
+		c.process.Go(func() { w.fail(c.Update(system.Update{Recovery: &plan, RecoveryVersion: c.GetTopology().Version})) })
 	})
 	w.runUntil(recoveryTimeout, "the recovery to commit", func() bool { return w.getTopology().GetShard(plan.Shards[0].ID).RecoveredReplica != 0 })
 	if w.drawChance(50) {
@@ -68,8 +69,8 @@ func (s *simulation) findNewestTopology() *topology.Topology {
 	return newest
 }
 
-func (s *simulation) planRecovery() cluster.RecoveryPlan {
-	logs := map[base.NodeID][]cluster.ReplicaLog{}
+func (s *simulation) planRecovery() reform.RecoveryPlan {
+	logs := map[base.NodeID][]reform.ReplicaLog{}
 	var leaders []topology.LeaderReport
 	for _, g := range s.placement.groups {
 		term := slices.Max(slices.Collect(maps.Keys(g.leaders)))
@@ -82,17 +83,17 @@ func (s *simulation) planRecovery() cluster.RecoveryPlan {
 		logs[n.id] = nil
 		for _, status := range n.process.ListReplicas() {
 			description, _ := n.process.core.DescribeLog(status.Group)
-			logs[n.id] = append(logs[n.id], cluster.NewReplicaLog(status, description))
+			logs[n.id] = append(logs[n.id], reform.NewReplicaLog(status, description))
 		}
 	}
-	plan, err := cluster.PlanRecovery(s.findNewestTopology().MergeLeaders(leaders), logs, cluster.Backup{}, startWallTime.Add(s.now))
+	plan, err := reform.PlanRecovery(s.findNewestTopology().MergeLeaders(leaders), logs, reform.Backup{}, startWallTime.Add(s.now))
 	s.fail(err)
 	s.log(func() string { return fmt.Sprintf("recovery plan: %+v", plan) })
 	return plan
 }
 
 // listSuspects reads each shard on the node that has applied the most.
-func (s *simulation) listSuspects(plan cluster.RecoveryPlan, isReformed bool) (suspects []recovery.Suspect) {
+func (s *simulation) listSuspects(plan reform.RecoveryPlan, isReformed bool) (suspects []recovery.Suspect) {
 	states := make([]groupState, s.shardCount+1)
 	for _, group := range s.listShardGroups() {
 		for _, n := range s.nodes {
@@ -113,12 +114,12 @@ func (s *simulation) listSuspects(plan cluster.RecoveryPlan, isReformed bool) (s
 
 // excuseLostWrites no longer requires the writes that plan reports as possibly lost. It splits each
 // transaction into its keys, and returns those transactions.
-func (w *restoreWorkload) excuseLostWrites(plan cluster.RecoveryPlan) (transactions []*keyWrite) {
+func (w *restoreWorkload) excuseLostWrites(plan reform.RecoveryPlan) (transactions []*keyWrite) {
 	history := w.generations[w.getGeneration()]
 	var writes []*keyWrite
 	for _, written := range history.writes {
 		isExcused := func(key string) bool {
-			return slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool {
+			return slices.ContainsFunc(plan.Shards, func(shard reform.ShardRecovery) bool {
 				return shard.ID == w.findShard(key) && !shard.IsComplete && written.ackTime >= shard.CompleteTime.Sub(startWallTime)
 			})
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -132,7 +132,7 @@ func (c *coordinator) GetTopology() *topology.Topology { return c.process.topolo
 
 func (c *coordinator) checkTerm() error {
 	if !c.isCurrent() {
-		return cluster.ErrNotCoordinator
+		return system.ErrNotCoordinator
 	}
 	return nil
 }
@@ -142,31 +142,31 @@ func (c *coordinator) getDocuments() map[string][]byte {
 }
 
 // Get implements restore.Term.
-func (c *coordinator) Get(key string) (cluster.Document, bool, error) {
+func (c *coordinator) Get(key string) (system.Document, bool, error) {
 	value, isFound := c.getDocuments()[key]
-	return cluster.Document{Key: key, Value: value}, isFound, c.checkTerm()
+	return system.Document{Key: key, Value: value}, isFound, c.checkTerm()
 }
 
 // Confirm implements restore.Term.
 func (c *coordinator) Confirm() error {
 	if err := c.process.ConfirmTerm(base.SystemGroup, c.raftTerm); err != nil {
-		return errors.Join(cluster.ErrNotCoordinator, err)
+		return errors.Join(system.ErrNotCoordinator, err)
 	}
 	return c.checkTerm()
 }
 
 // Update implements restore.Term.
-func (c *coordinator) Update(update cluster.Update) error {
+func (c *coordinator) Update(update system.Update) error {
 	if update.Layout != nil {
 		c.process.schedulePoint(pointRestoreSwitch)
 	}
 	return c.commit(update, update.EditTopology)
 }
 
-func (c *coordinator) commit(update cluster.Update, edit func(*topology.Editor) error) error {
+func (c *coordinator) commit(update system.Update, edit func(*topology.Editor) error) error {
 	p, s := c.process, c.process.simulation
 	if p.waitUntil(c.ctx, func() bool { return !c.isCommitting }) != nil || !c.isCurrent() {
-		return cluster.ErrNotCoordinator
+		return system.ErrNotCoordinator
 	}
 	editor := p.topology.Edit()
 	if err := edit(editor); err != nil || !editor.IsChanged && len(update.Puts) == 0 {
@@ -187,7 +187,7 @@ func (c *coordinator) commit(update cluster.Update, edit func(*topology.Editor) 
 	c.isCommitting = true
 	c.store(clusterKey, uint64(len(s.clusterStates)-1), func() { isStored, c.isCommitting = true, false })
 	if p.waitUntil(c.ctx, func() bool { return isStored }) != nil {
-		return cluster.ErrNotCoordinator
+		return system.ErrNotCoordinator
 	}
 	return nil
 }

@@ -10,6 +10,9 @@ const (
 	// total in manifests and the state PARTIAL.
 	FeatureTransactionChecksum Feature = 4
 
+	// FeatureWatchOwners is the user in a watch, and the EXEC that is checked against that user's watches.
+	FeatureWatchOwners Feature = 4
+
 	// FeatureStartClaims is the claim that a quorum of witnesses accepts before a process votes.
 	FeatureStartClaims Feature = 4
 

@@ -29,6 +29,9 @@ const (
 	commandRetire     commandKind = 12
 	commandRedo       commandKind = 13
 	commandShare      commandKind = 14
+	// These two add a resendCheck to commandOperations, and a watchOrigin to commandWatch.
+	commandCheckedOperations commandKind = 15
+	commandOwnedWatch        commandKind = 16
 )
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
@@ -36,11 +39,13 @@ type command struct {
 	kind       commandKind
 	timeMillis int64
 	// number is a sequence, a fence epoch, a term or the number of a share.
-	number     uint64
-	share      record.Checksum
-	keys       [][]byte
-	operations []Operation
-	watches    []Watch
+	number      uint64
+	share       record.Checksum
+	keys        [][]byte
+	operations  []Operation
+	watches     []Watch
+	resendCheck resendCheck
+	origin      watchOrigin
 	// actions is the encoded list of an actions command. readAction decodes one into action and operations.
 	actions    []byte
 	action     Action
@@ -72,8 +77,19 @@ func AppendOperationsCommand(buffer []byte, timeMillis int64, operations []Opera
 	if isPlainSet(operations, watches) {
 		return appendSetCommand(buffer, operations[0].Key, operations[0].Value)
 	}
-	buffer = binary.AppendVarint(appendCommandKind(buffer, commandOperations), timeMillis)
-	buffer = binary.AppendUvarint(buffer, uint64(len(watches)))
+	return appendOperationsBody(appendCommandKind(buffer, commandOperations), timeMillis, operations, watches)
+}
+
+// appendCheckedCommand is AppendOperationsCommand with check, which may be nil.
+func appendCheckedCommand(buffer []byte, check *resendCheck, timeMillis int64, operations []Operation, watches []Watch) []byte {
+	if check == nil {
+		return AppendOperationsCommand(buffer, timeMillis, operations, watches)
+	}
+	return appendOperationsBody(check.appendTo(appendCommandKind(buffer, commandCheckedOperations)), timeMillis, operations, watches)
+}
+
+func appendOperationsBody(buffer []byte, timeMillis int64, operations []Operation, watches []Watch) []byte {
+	buffer = binary.AppendUvarint(binary.AppendVarint(buffer, timeMillis), uint64(len(watches)))
 	for _, watch := range watches {
 		buffer = appendList(binary.AppendUvarint(buffer, watch.sequence), watch.keys)
 	}
@@ -88,8 +104,12 @@ func encodeNumberCommand(kind commandKind, number uint64) []byte {
 	return binary.AppendUvarint(appendCommandKind(nil, kind), number)
 }
 
-func encodeWatchCommand(timeMillis int64, term uint64, keys [][]byte) []byte {
-	return appendList(binary.AppendUvarint(binary.AppendVarint(appendCommandKind(nil, commandWatch), timeMillis), term), keys)
+func encodeWatchCommand(timeMillis int64, term uint64, keys [][]byte, origin watchOrigin) []byte {
+	buffer := appendCommandKind(nil, commandWatch)
+	if origin.isKnown() {
+		buffer = origin.appendTo(appendCommandKind(nil, commandOwnedWatch))
+	}
+	return appendList(binary.AppendUvarint(binary.AppendVarint(buffer, timeMillis), term), keys)
 }
 
 // encodeReclaimCommand advances the shard's clock and deletes those of keys that have expired.
@@ -108,6 +128,12 @@ func (c *command) decode(data []byte) error {
 	decoder := base.NewDecoder(data)
 	decoder.ReadVersionInRange("shard command", commandVersion, commandVersion3)
 	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], action: Action{Participants: c.action.Participants}}
+	switch c.kind {
+	case commandCheckedOperations:
+		c.kind, c.resendCheck = commandOperations, readResendCheck(&decoder)
+	case commandOwnedWatch:
+		c.kind, c.origin = commandWatch, readWatchOrigin(&decoder)
+	}
 	switch c.kind {
 	case commandSet:
 		c.decodeSet(&decoder)

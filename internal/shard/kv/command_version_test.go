@@ -21,7 +21,7 @@ func runInBothVersions(t *testing.T, version2Result, version3Result string, chec
 // startWatch returns the function that runs an EXEC, whose reply is "nil" if the watch is intact.
 func (p *replicaPair) startWatch(key string) (runExec func() Result) {
 	keys := bytes.Fields([]byte(key))
-	watches := []Watch{{sequence: p.apply(encodeWatchCommand(p.timeMillis, p.term, keys)).Number, keys: keys}}
+	watches := []Watch{{sequence: p.apply(encodeWatchCommand(p.timeMillis, p.term, keys, watchOrigin{})).Number, keys: keys}}
 	return func() Result {
 		return p.apply(AppendOperationsCommand(nil, p.timeMillis, []Operation{newGet(key)}, watches))
 	}

@@ -112,7 +112,7 @@ func (p *replicaPair) expectNothingPending() {
 	p.t.Helper()
 	m := p.leader
 	waiterSize := len(m.waiters.bySequence) + len(m.waiters.byAttempt) + m.waiters.byteCount + m.locks.waiterCount
-	watchSize := len(m.watches.bySequence) + len(m.watches.byKey) + m.watches.byteCount
+	watchSize := len(m.watches.bySequence) + len(m.watches.intactByKey) + len(m.watches.brokenByKey) + len(m.watches.byExecDigest) + m.watches.intactCount + m.watches.byteCount
 	if m.locks.count+m.votes.intentCount+waiterSize+watchSize != 0 {
 		p.t.Fatalf("machine = %+v, expected no locks, waiters, intents or watches", m)
 	}

@@ -31,7 +31,7 @@ func TestRepeatedKeyIsLoadedOnce(t *testing.T) {
 		"EXISTS": func(timeMillis int64) []byte {
 			return AppendOperationsCommand(nil, timeMillis, []Operation{exists}, nil)
 		},
-		"WATCH": func(timeMillis int64) []byte { return encodeWatchCommand(timeMillis, 1, exists.Keys) },
+		"WATCH": func(timeMillis int64) []byte { return encodeWatchCommand(timeMillis, 1, exists.Keys, watchOrigin{}) },
 		"MSETEX XX": func(timeMillis int64) []byte {
 			return AppendOperationsCommand(nil, timeMillis, []Operation{{Code: CodeMultiSetExpire, Keys: exists.Keys, Flags: FlagIfPresent}}, nil)
 		},

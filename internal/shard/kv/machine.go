@@ -74,7 +74,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 		m.dropInheritedCommands()
 	}
 	if exec.isVersion3 && m.watches.hasOutdated(exec.term) {
-		m.watches.removeOutdated(exec.term)
+		m.watches.invalidateOutdated(exec.term)
 	}
 	if m.applyUncontendedSet(input.Data) {
 		exec.writer = nil
@@ -157,7 +157,7 @@ func (m *Machine) execute(c *command, data []byte) Result {
 	case commandRedo:
 		return m.executeRedo(c)
 	case commandWatch:
-		return m.executeWatch(c.number, c.keys)
+		return m.executeWatch(c.number, c.keys, c.origin)
 	case commandFence:
 		return m.fence(c.number)
 	case commandRetire:

@@ -37,7 +37,10 @@ func newMachine(shard shardRange) *Machine {
 	m.sessions = sessionTable{mutex: mutex, byKey: map[string][]*ReadSession{}, readHoldCount: new(atomic.Int32)}
 	m.evidence = evidenceLog{exec: exec, records: records}
 	m.ids = idTable{exec: exec, records: records, evidence: &m.evidence}
-	m.watches = watchTable{exec: exec, records: records, bySequence: map[uint64]*watch{}, byKey: map[string]map[uint64]*watch{}}
+	m.watches = watchTable{
+		exec: exec, records: records, bySequence: map[uint64]*watch{},
+		intactByKey: watchIndex[string]{}, brokenByKey: watchIndex[string]{}, byExecDigest: watchIndex[uint64]{},
+	}
 	m.values = valueTable{exec: exec, records: records, watches: &m.watches, sessions: &m.sessions, earliestWrittenExpiry: math.MaxInt64}
 	m.evaluator = evaluator{exec: exec, records: records, values: &m.values, locks: &m.locks}
 	m.waiters = waiterTable{

@@ -166,14 +166,14 @@ func TestWatchSeesEveryChange(t *testing.T) {
 		"expired":         {func(p *replicaPair) { p.timeMillis += 100 }, "watch failed"},
 		"transaction":     {func(p *replicaPair) { p.act("prepared", 1, ActionPrepare, "INCRBY a 1"); p.commit(1) }, "watch failed"},
 		"new leader": {func(p *replicaPair) {
-			p.apply(encodeNumberCommand(commandUnwatch, p.apply(encodeWatchCommand(p.timeMillis, 2, nil)).Number))
+			p.apply(encodeNumberCommand(commandUnwatch, p.apply(encodeWatchCommand(p.timeMillis, 2, nil, watchOrigin{})).Number))
 		}, "watch failed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newReplicaPair(t)
 			p.expect("OK", newSet("a", "1", FlagExpireAfter, 100))
 			keys := [][]byte{[]byte("a"), []byte("z")}
-			watched := Watch{sequence: p.apply(encodeWatchCommand(p.timeMillis, 1, keys)).Number, keys: keys}
+			watched := Watch{sequence: p.apply(encodeWatchCommand(p.timeMillis, 1, keys, watchOrigin{})).Number, keys: keys}
 			test.change(p)
 			p.expectResult(test.expected, p.apply(AppendOperationsCommand(nil, p.timeMillis, []Operation{newSet("c", "1", 0, 0)}, []Watch{watched})))
 			p.expectNothingPending()
@@ -184,7 +184,7 @@ func TestWatchSeesEveryChange(t *testing.T) {
 func TestExecWaitsForAnIntentOnAWatchedKey(t *testing.T) {
 	p := newReplicaPair(t)
 	keys := [][]byte{[]byte("a")}
-	watched := Watch{sequence: p.apply(encodeWatchCommand(0, 1, keys)).Number, keys: keys}
+	watched := Watch{sequence: p.apply(encodeWatchCommand(0, 1, keys, watchOrigin{})).Number, keys: keys}
 	p.act("prepared", 1, ActionPrepare, "SET a 1")
 	p.expectResult("waiting", p.apply(AppendOperationsCommand(nil, 0, []Operation{newSet("b", "1", 0, 0)}, []Watch{watched})))
 	p.commit(1)
@@ -231,7 +231,7 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Add(Advance{NextBucket: 1}.Encode())
 	f.Add(Retirement{EvidenceStartSequence: 1}.Encode())
-	f.Add(encodeWatchCommand(1, 1, [][]byte{[]byte("a")}))
+	f.Add(encodeWatchCommand(1, 1, [][]byte{[]byte("a")}, watchOrigin{}))
 	f.Add(encodeReclaimCommand(math.MaxInt64, [][]byte{[]byte("a")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if result, err := DecodeResult(data); err == nil {

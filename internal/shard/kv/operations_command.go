@@ -39,7 +39,7 @@ func (m *Machine) beginRequest(timeMillis int64) {
 // a read waits for an intent, whose commit a client may have seen before it is logged here.
 func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBlocked bool) {
 	if !m.areWatchesIntact(c.watches) {
-		m.watches.releaseAll(c.watches)
+		m.watches.finish(c, watchFailed)
 		return Result{Status: StatusWatchFailed}, false
 	}
 	if m.locks.count > 0 {
@@ -52,7 +52,11 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 	if isBlocked {
 		return Result{}, true
 	}
-	m.watches.releaseAll(c.watches)
+	if status := m.checkResend(c); status != StatusDone {
+		m.watches.finish(c, watchFailed)
+		return Result{Status: status}, false
+	}
+	m.watches.finish(c, watchExecuted)
 	if status := m.checkRequestLimits(c.operations); status != StatusDone {
 		return Result{Status: status}, false
 	}
@@ -160,11 +164,11 @@ func (m *Machine) reclaimExpired(keys [][]byte) {
 }
 
 // executeWatch returns the sequence of the new watch. term is that of the client's leader.
-func (m *Machine) executeWatch(term uint64, keys [][]byte) Result {
+func (m *Machine) executeWatch(term uint64, keys [][]byte, origin watchOrigin) Result {
 	if m.records.header.IsFenced {
 		return Result{Status: StatusFenced}
 	}
-	m.watches.removeOutdated(term)
+	m.watches.invalidateOutdated(term)
 	var expiresAtMillis int64
 	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal) {
 		getValue := m.values.getValue
@@ -174,14 +178,18 @@ func (m *Machine) executeWatch(term uint64, keys [][]byte) Result {
 		value, _ := getValue(key)
 		expiresAtMillis = selectEarlierExpiry(expiresAtMillis, value.ExpiresAtMillis)
 	}
-	return m.watches.add(term, keys, expiresAtMillis)
+	return m.watches.add(watch{term: term, keys: keys, expiresAtMillis: expiresAtMillis, origin: origin})
 }
 
 func (m *Machine) areWatchesIntact(references []Watch) bool {
 	for _, reference := range references {
-		if existing := m.watches.bySequence[reference.sequence]; existing == nil || m.values.observeExpiry(existing.expiresAtMillis) {
+		if !m.isWatchIntact(m.watches.bySequence[reference.sequence]) {
 			return false
 		}
 	}
 	return true
+}
+
+func (m *Machine) isWatchIntact(existing *watch) bool {
+	return existing != nil && existing.state == watchIntact && !m.values.observeExpiry(existing.expiresAtMillis)
 }

@@ -23,8 +23,10 @@ type Request struct {
 	Group base.GroupID
 	// Operations and the bytes that they refer to are read only during Submit.
 	Operations []Operation
-	// Watches must be intact for the request to execute. They are released in any case.
+	// Watches must be intact for the request to execute. The caller releases them afterwards.
 	Watches []Watch
+	// Sender, unless nil, marks an EXEC, which is checked against its user's other watches. It needs base.FeatureWatchOwners.
+	Sender *ExecSender
 	// IsOrdered sends a read through the log, so that it sees all writes submitted before it.
 	// Other reads take their values during Submit.
 	IsOrdered bool
@@ -34,7 +36,8 @@ type Request struct {
 
 	// Replies has one element for each operation if Err is nil.
 	Replies []Reply
-	// Err is an error of package multiraft or of Order, ErrLoading, ErrConflict, ErrWatchFailed or an I/O error.
+	// Err is an error of package multiraft or of Order, ErrLoading, ErrConflict, ErrWatchFailed,
+	// ErrUnfinishedWatch or an I/O error.
 	Err error
 
 	service      *Service
@@ -61,7 +64,7 @@ var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 // Submit starts requests. Those that go through the log take effect on each key in the order of
 // submission, even if one of them waits for a transaction. A read that does not go through the log
 // fails at once with multiraft.ErrNotLeader unless this node serves its shard. Submit blocks while a
-// read expires a due key or probes an inherited intent, and while a write waits for a read hold.
+// read expires a due key or probes an inherited intent, and while a write waits for a read hold or a watch.
 func (s *Service) Submit(requests ...*Request) { s.SubmitWithin(math.MaxInt, requests...) }
 
 // SubmitWithin is like Submit, but stops before a plain read that would bring the values of all reads
@@ -132,9 +135,14 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		request.finish(ErrRedoPending)
 		return
 	}
+	check, err := s.prepareResendCheck(request, batch)
+	if err != nil {
+		request.finish(err)
+		return
+	}
 	var timeMillis int64
 	operations := request.Operations
-	if !isPlainSet(operations, request.Watches) {
+	if check != nil || !isPlainSet(operations, request.Watches) {
 		if slices.ContainsFunc(operations, hasTTL) {
 			operations = extendTTLs(operations, s.host.GetMaxTimeLagMillis(request.Group))
 		}
@@ -151,7 +159,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 	request.replyCount = len(operations)
 	request.proposal = multiraft.Proposal{
 		Group:       request.Group,
-		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, padForTrial(operations), request.Watches),
+		Command:     appendCheckedCommand(request.proposal.Command[:0], check, timeMillis, padForTrial(operations), request.Watches),
 		IsEssential: !slices.ContainsFunc(request.Operations, func(operation Operation) bool { return needsDiskSpace(operation, timeMillis) }),
 		Order:       request.Order,
 		Done:        (*proposedRequest)(request),
@@ -210,7 +218,6 @@ func (r *Request) finish(err error) {
 	r.Err = err
 	if err != nil {
 		r.Replies = r.Replies[:0]
-		r.service.Unwatch(r.Watches)
 	}
 	r.Done.Complete()
 }

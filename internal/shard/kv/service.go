@@ -36,6 +36,7 @@ type Host interface {
 	GetStatus(group base.GroupID) (multiraft.ReplicaStatus, bool)
 	GetTimeMillis(group base.GroupID) (millis int64, isKnown bool)
 	GetMaxTimeLagMillis(group base.GroupID) int64
+	IsPeerUp(node base.NodeID) bool
 	GetLastHoldTime() time.Time
 	Changes() <-chan struct{}
 }
@@ -236,63 +237,13 @@ func ConvertStatus(status Status) error {
 		return ErrOutputTooLarge
 	case statusReadTooLarge:
 		return errReadTooLarge
+	case statusUnfinishedWatch:
+		return ErrUnfinishedWatch
+	case statusRepeatedExec:
+		return ErrRepeatedExec
 	case StatusWatchFailed:
 		return ErrWatchFailed
 	default:
 		return nil
 	}
-}
-
-// Watch starts watching keys, which it copies. Pass the result to a Request or to Unwatch.
-func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
-	local, term, err := s.getServingShard(group)
-	if err != nil {
-		return Watch{}, err
-	}
-	byteCount := measureWatchMemory(keys)
-	local.addProposedWatchMemory(byteCount)
-	defer local.addProposedWatchMemory(-byteCount)
-	if !s.hasWatchMemory(local, term) {
-		return Watch{}, errWatchMemoryFull
-	}
-	var watched command
-	data := encodeWatchCommand(local.estimateTimeMillis(), term, keys)
-	if err := watched.decode(data); err != nil {
-		return Watch{}, err
-	}
-	// An acknowledged transaction must not count as a change when its outcome is logged.
-	if outcomes := local.encodeKnownOutcomes(keys); outcomes != nil {
-		s.proposeAndIgnore(group, outcomes)
-	}
-	callNumber := local.watchClaims.beginCall()
-	result, err := s.Execute(group, data)
-	local.releaseWatches(local.watchClaims.finishCall(callNumber, result.Number))
-	if errors.Is(err, multiraft.ErrUnknown) {
-		err = multiraft.ErrNotProposed // A watch changes no key, so a retry is safe.
-	}
-	return Watch{group: group, sequence: result.Number, keys: watched.keys}, cmp.Or(err, ConvertStatus(result.Status))
-}
-
-// Unwatch releases watches without waiting.
-func (s *Service) Unwatch(watches []Watch) {
-	for _, released := range watches {
-		s.proposeUnwatch(released.group, released.sequence)
-	}
-}
-
-// unwatchRetryDelay follows a refused or undecided release of a watch.
-const unwatchRetryDelay = time.Second
-
-// proposeUnwatch repeats the release while this node leads group. A later leader drops the watch by itself.
-func (s *Service) proposeUnwatch(group base.GroupID, sequence uint64) {
-	s.Propose(group, encodeNumberCommand(commandUnwatch, sequence), true, func(_ Result, err error) {
-		if err == nil {
-			return
-		}
-		time.AfterFunc(unwatchRetryDelay, func() {
-			if s.lifetime.Err() == nil && s.isServing(group) {
-				s.proposeUnwatch(group, sequence)
-			}
-		})
-	})
 }

@@ -24,10 +24,14 @@ type testHost struct {
 
 	proposals     chan *multiraft.Proposal
 	proposalCount atomic.Int64
-	gate          sync.Mutex
+	// connectTime, unless zero, is the SelectionTime of each EXEC.
+	connectTime time.Time
+	term        atomic.Uint64
+	gate        sync.Mutex
 	// isHolding is what GetLastHoldTime reports, which a test can set without closing the gate.
 	isHolding, isDeposed atomic.Bool
 	maxTimeLagMillis     atomic.Int64
+	isPeerDown           atomic.Bool
 	refusesProposals     atomic.Bool
 	// reportsUnknown makes applied proposals end as if they had timed out before their commit.
 	reportsUnknown atomic.Bool
@@ -45,6 +49,7 @@ func newTestHost(t *testing.T) *testHost {
 	if err != nil {
 		t.Fatal(err)
 	}
+	h.term.Store(1)
 	var applier sync.WaitGroup
 	applier.Go(h.applyProposals)
 	h.SetTransactionHandler(probeFunc(func([]Pending) (bool, error) { return false, nil }))
@@ -65,9 +70,9 @@ func (h *testHost) applyProposals() {
 			return
 		}
 		batch := h.stored.NewBatch()
-		proposal.Reply, proposal.Err = h.machine.Apply(batch, multiraft.Command{Data: proposal.Command, Index: index, Term: 1, NeedsReply: true})
+		proposal.Reply, proposal.Err = h.machine.Apply(batch, multiraft.Command{Data: proposal.Command, Index: index, Term: h.term.Load(), NeedsReply: true})
 		h.gate.Lock()
-		proposal.Err = errors.Join(proposal.Err, batch.Commit(storage.Applied{Index: index, Term: 1}))
+		proposal.Err = errors.Join(proposal.Err, batch.Commit(storage.Applied{Index: index, Term: h.term.Load()}))
 		h.gate.Unlock()
 		h.machine.Publish()
 		if h.reportsUnknown.Load() {
@@ -101,12 +106,14 @@ func (r testReplication) Confirm(confirmations ...*multiraft.Confirmation) {
 	}
 }
 
-func (testReplication) GetServingTerm(base.GroupID) (uint64, bool) { return 1, true }
-func (testReplication) GetTimeMillis(base.GroupID) (int64, bool)   { return time.Now().UnixMilli(), true }
-func (testReplication) Changes() <-chan struct{}                   { return nil }
+func (r testReplication) GetServingTerm(base.GroupID) (uint64, bool) { return r.host.term.Load(), true }
+func (testReplication) GetTimeMillis(base.GroupID) (int64, bool)     { return time.Now().UnixMilli(), true }
+func (testReplication) Changes() <-chan struct{}                     { return nil }
+
+func (r testReplication) IsPeerUp(base.NodeID) bool { return !r.host.isPeerDown.Load() }
 
 func (testReplication) GetStatus(base.GroupID) (multiraft.ReplicaStatus, bool) {
-	return multiraft.ReplicaStatus{}, true
+	return multiraft.ReplicaStatus{Replica: base.NewReplicaID(1, 1)}, true
 }
 
 func (r testReplication) GetMaxTimeLagMillis(base.GroupID) int64 {

@@ -10,7 +10,7 @@ import (
 func TestRefusedUnwatchIsRepeated(t *testing.T) {
 	t.Parallel()
 	h := newTestHost(t)
-	watched, err := h.Watch(testGroup, [][]byte{[]byte("a")})
+	watched, err := h.AddWatch(testGroup, [][]byte{[]byte("a")}, nil)
 	if err != nil || h.watchMemoryBytes.Load() == 0 {
 		t.Fatalf("WATCH has the error %v and takes %d bytes, expected nil and some", err, h.watchMemoryBytes.Load())
 	}
@@ -24,7 +24,7 @@ func TestWatchThatCommitsAfterItsTimeoutIsReleased(t *testing.T) {
 	t.Parallel()
 	h := newTestHost(t)
 	h.reportsUnknown.Store(true)
-	if _, err := h.Watch(testGroup, [][]byte{[]byte("a")}); err == nil {
+	if _, err := h.AddWatch(testGroup, [][]byte{[]byte("a")}, nil); err == nil {
 		t.Fatal("WATCH has succeeded, expected a refusal")
 	}
 	h.reportsUnknown.Store(false)

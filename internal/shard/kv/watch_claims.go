@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// watchClaims finds the watches of one shard that committed after their call of Service.Watch had timed out,
+// watchClaims finds the watches of one shard that committed after their call of Service.AddWatch had timed out,
 // so that no client can release them. A watch is abandoned if it is unclaimed when all calls that began before it have finished.
 type watchClaims struct {
 	mutex          sync.Mutex

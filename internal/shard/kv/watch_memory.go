@@ -6,7 +6,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-// watchedKeyOverheadBytes is about the memory of one key in watchTable.byKey and in its watch.
+// watchedKeyOverheadBytes is about the memory of one key in a watchIndex and in its watch.
 const watchedKeyOverheadBytes = 320
 
 var errWatchMemoryFull = fmt.Errorf("%w: watched keys would exceed their share of --memory", multiraft.ErrNotProposed)
@@ -15,7 +15,7 @@ func measureWatchMemory(keys [][]byte) (byteCount int64) {
 	for _, key := range keys {
 		byteCount += int64(watchedKeyOverheadBytes + 2*len(key))
 	}
-	return byteCount
+	return max(byteCount, watchedKeyOverheadBytes)
 }
 
 // setWatchMemory replaces the part of Service.watchMemoryBytes that the stored watches of s take.

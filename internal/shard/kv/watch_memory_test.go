@@ -15,10 +15,10 @@ func TestWatchesStayWithinTheirMemory(t *testing.T) {
 	for number := range 2000 {
 		keys = append(keys, fmt.Append(nil, "{a}", number))
 	}
-	first, firstErr := h.Watch(testGroup, keys)
-	_, secondErr := h.Watch(testGroup, keys)
+	first, firstErr := h.AddWatch(testGroup, keys, nil)
+	_, secondErr := h.AddWatch(testGroup, keys, nil)
 	h.mustExecute(encodeNumberCommand(commandUnwatch, first.sequence))
-	if _, thirdErr := h.Watch(testGroup, keys); firstErr != nil || !errors.Is(secondErr, errWatchMemoryFull) || thirdErr != nil {
+	if _, thirdErr := h.AddWatch(testGroup, keys, nil); firstErr != nil || !errors.Is(secondErr, errWatchMemoryFull) || thirdErr != nil {
 		t.Errorf("errors = %v, %v, %v, expected only the second WATCH to be refused", firstErr, secondErr, thirdErr)
 	}
 }

@@ -82,6 +82,12 @@ func (r *Repository) ReadHead(ctx context.Context, clusterID string) (Statement,
 
 // checkHeadNumber returns an error unless the number of the head is from lowest to highest.
 func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowest, highest uint64) error {
+	if highest == maxSequenceNumber && isClusterID(clusterID) {
+		// This saves a listing. After an error, the search below decides.
+		if isPresent, _ := r.hasObject(ctx, formatStatementName(clusterID, lowest)); isPresent {
+			return nil
+		}
+	}
 	switch number, err := r.findHeadNumber(ctx, clusterID); {
 	case err != nil:
 		return err

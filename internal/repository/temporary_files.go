@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // DeleteTemporaryFiles removes what a killed coordinator of the cluster began to write outside its
 // uploads, if it is still there after gracePeriod. A write that loses its file fails, and is repeated.
 func (c Collector) DeleteTemporaryFiles(ctx context.Context, clusterID string, gracePeriod time.Duration) error {
 	prefixes := []string{probePrefix}
-	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, clusterPrefix, reservePrefix, signedPrefix} {
+	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, clusterPrefix, reservePrefix, signedPrefix, witness.Prefix} {
 		prefixes = append(prefixes, directory+clusterID)
 	}
 	return c.deleteTemporaryFiles(ctx, gracePeriod, prefixes...)

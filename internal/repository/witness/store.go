@@ -25,8 +25,9 @@ const (
 	Timeout = 5 * time.Second
 	// ScopeKey names the topology document that holds the Scope.
 	ScopeKey = "shared/relocation"
+	// Prefix, followed by the id of a cluster, starts the names of its objects.
+	Prefix = "witness/"
 
-	witnessPrefix = "witness/"
 	clusterPrefix = "clusters/"
 	markerName    = "created"
 )
@@ -138,7 +139,7 @@ func (s Store) WithTimeout(timeout time.Duration) Store {
 	return s
 }
 
-func (s Store) getPrefix() string { return witnessPrefix + s.clusterID + "/" }
+func (s Store) getPrefix() string { return Prefix + s.clusterID + "/" }
 
 // session is a Store for the duration of one call.
 type session struct {

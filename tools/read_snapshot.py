@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Reads a snapshot or recovery point without Stillpoint, following docs/snapshot-format.md.
 
-Prints the key count, logical bytes and content digest that `stillpoint snapshot verify --json`
+Prints the key count, logical bytes, content digest and has_whole_transactions that `stillpoint snapshot verify --json`
 prints. It checks every hash, but not the signature. It holds the snapshot in memory, and needs the
 zstandard package and, for an encrypted repository, the age program.
 """
@@ -29,7 +29,8 @@ IGNORED_RECORDS = (0x02, 0x03, 0x04, 0x0F)
 EFFECT_READ, EFFECT_SET, EFFECT_DELETE, EFFECT_INCREMENT, EFFECT_BOUND = range(1, 6)
 OUTCOME_ABORTED, OUTCOME_COMMITTED, OUTCOME_STAGED = 1, 2, 4
 VOTE_PENDING, VOTE_COMMITTED = 0, 1
-COUNTED_FLAG = 1 << 62
+HEADER_IS_FENCED, HEADER_HAS_SUM = 2, 16
+COUNTED_FLAG, CHECKSUM_MODULUS = 2**62, 2**64
 
 Piece = collections.namedtuple("Piece", "pack offset length root_length root_hash after_index applied_index")
 Intent = collections.namedtuple("Intent", "id attempt participant state clock effects")
@@ -256,12 +257,15 @@ def read_shards(repository, manifest, identity_path):
 
 
 def read_header(decoder):
-    """Returns whether the shard is fenced, its clock and its oldest live bucket."""
-    version, is_fenced, clock = decoder.read_version(), bool(decoder.read_u8() & 2), decoder.read_varint()
+    """Returns whether the shard is fenced, its clock, its oldest live bucket and its sum."""
+    version, flags, clock = decoder.read_version(), decoder.read_u8(), decoder.read_varint()
+    is_fenced = bool(flags & HEADER_IS_FENCED)
     if version == 1:
-        return is_fenced, clock, 0
+        return is_fenced, clock, 0, 0
     open_bucket = decoder.read_uvarints(10)[8]
-    return is_fenced, clock, min(decoder.read_list(lambda: decoder.read_uvarints(2)[0]), default=open_bucket)
+    oldest_bucket = min(decoder.read_list(lambda: decoder.read_uvarints(2)[0]), default=open_bucket)
+    header_sum = int.from_bytes(decoder.read_exactly(8), "little") if flags & HEADER_HAS_SUM else 0
+    return is_fenced, clock, oldest_bucket, header_sum
 
 
 def read_effect(decoder, version):
@@ -312,6 +316,28 @@ def is_committed(intent, transaction, grants, last_grants, is_incomplete):
     return transaction.outcome == OUTCOME_COMMITTED and (transaction.version == 2 or intent.participant in transaction.participants)
 
 
+def compute_term(vote: Intent) -> int:
+    term = 0
+    for field in (*vote.attempt, compute_slot(vote.id) << 16 | vote.participant[0]):
+        term = (term + field + 0x9E3779B97F4A7C15) % CHECKSUM_MODULUS
+        term = (term ^ term >> 30) * 0xBF58476D1CE4E5B9 % CHECKSUM_MODULUS
+        term = (term ^ term >> 27) * 0x94D049BB133111EB % CHECKSUM_MODULUS
+        term ^= term >> 31
+    return term
+
+
+def compute_correction(vote: Intent, transaction: Transaction | None, grants: dict[tuple, bool]) -> int:
+    """Returns what vote adds to the transaction checksum. transaction is the record of its id."""
+    if transaction is None or transaction.attempt != vote.attempt or not vote.attempt[2] & COUNTED_FLAG:
+        return 0
+    if vote.state == VOTE_PENDING and transaction.outcome == OUTCOME_COMMITTED:
+        return compute_term(vote)
+    has_all_grants = all(grants.get((slot, compute_slot(vote.id), vote.attempt)) for slot, _ in transaction.participants)
+    if vote.state == VOTE_COMMITTED and transaction.outcome == OUTCOME_STAGED and has_all_grants:
+        return -compute_term(vote)
+    return 0
+
+
 def apply_effect(values, kind, key, argument):
     if kind == EFFECT_SET:
         values[key] = argument
@@ -323,9 +349,9 @@ def apply_effect(values, kind, key, argument):
 
 
 def resolve_contents(shards, is_salvage_copy, statistics):
-    """Returns a dictionary from key to (expiry time, data)."""
+    """Returns a dictionary from key to (expiry time, data), and the total of the transaction checksum."""
     values, transactions, intents, grants, shard_clocks, key_clocks, incomplete_shards = {}, {}, [], {}, [], {}, []
-    last_grants = {}
+    last_grants, votes, checksum = {}, [], 0
     for records, entry_clock in shards:
         is_fenced, clock, oldest_bucket = False, 0, 0
         for record_key, record_value in sorted(records.items()):
@@ -335,9 +361,11 @@ def resolve_contents(shards, is_salvage_copy, statistics):
                 require(layout in (0, 1), f"unknown value layout {layout}")
                 values[name] = (int.from_bytes(decoder.read_exactly(8 * layout), "big"), decoder.read_rest())
             elif kind == RECORD_HEADER:
-                is_fenced, clock, oldest_bucket = read_header(decoder)
+                is_fenced, clock, oldest_bucket, header_sum = read_header(decoder)
+                checksum += header_sum
             elif kind == RECORD_INTENT:
                 intent = read_intent(decoder)
+                votes.append(intent)
                 grants[int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt] = intent.state in (VOTE_PENDING, VOTE_COMMITTED)
                 if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
                     last_grants[intent.id] = max(intent.attempt, last_grants.get(intent.id, intent.attempt))
@@ -351,6 +379,8 @@ def resolve_contents(shards, is_salvage_copy, statistics):
                 require(kind in IGNORED_RECORDS, f"unknown record kind {kind:#x}")
         shard_clocks.append(max(clock, entry_clock))
         incomplete_shards.append(is_salvage_copy and not is_fenced)
+
+    checksum += sum(compute_correction(vote, transactions.get(vote.id), grants) for vote in votes)
 
     def get_shard_index(slot):
         return slot * len(shard_clocks) // SLOT_COUNT
@@ -368,7 +398,7 @@ def resolve_contents(shards, is_salvage_copy, statistics):
     def get_clock(key):
         return min(shard_clocks[get_shard_index(compute_slot(key))], key_clocks.get(key, 2**63))
 
-    return {key: value for key, value in values.items() if not 0 < value[0] <= get_clock(key)}
+    return {key: value for key, value in values.items() if not 0 < value[0] <= get_clock(key)}, checksum % CHECKSUM_MODULUS
 
 
 def compute_digest(contents):
@@ -391,14 +421,16 @@ def main():
             manifest = find_recovery_point(arguments.repository, arguments.id[1:], arguments.source_cluster)
         else:
             manifest = read_manifest(arguments.repository, arguments.id)
-        contents = resolve_contents(read_shards(arguments.repository, manifest, arguments.identity), "salvage-" in manifest["id"], statistics)
+        contents, checksum = resolve_contents(read_shards(arguments.repository, manifest, arguments.identity), "salvage-" in manifest["id"], statistics)
+        require(manifest.get("transaction_checksum") in (None, f"{checksum:016x}"), f"the manifest does not have the transaction checksum {checksum:016x}")
     except (OSError, ValueError, LookupError, subprocess.CalledProcessError, zstandard.ZstdError) as error:
         sys.exit(f"cannot read snapshot {arguments.id}: {error}")
-    if manifest.get("may_have_partial_transactions"):
+    has_whole_transactions = checksum == 0 and not manifest.get("may_have_partial_transactions") and "salvage-" not in manifest["id"]
+    if not has_whole_transactions:
         print(f"warning: {manifest['id']} may contain partial transactions", file=sys.stderr)
     logical_bytes = sum(len(key) + len(data) for key, (_, data) in contents.items())
     summary = {"id": manifest["id"], "key_count": len(contents), "logical_bytes": logical_bytes, "content_digest": compute_digest(contents)}
-    print(json.dumps(summary | statistics))
+    print(json.dumps(summary | {"has_whole_transactions": has_whole_transactions} | statistics))
 
 
 if __name__ == "__main__":

@@ -25,6 +25,9 @@ type testServer struct {
 	frozenUntil, pinDelay       time.Duration
 	// export replaces the default export, which succeeds at once.
 	export func(Export)
+	// The sum of a server is its id. It takes sumDelay, and needs the state pins of all members.
+	sumDelay    time.Duration
+	hasStatePin bool
 }
 
 type testEvent struct {
@@ -190,7 +193,8 @@ func (c *testCluster) executeAction(server *testServer, action Action) {
 		server.gateOpenTime = min(server.gateOpenTime, c.now)
 	case Pin:
 		// The whole process stalls in the pin, so only the gate's own timer can fire.
-		server.isPinned, server.frozenUntil = true, c.now+server.pinDelay
+		server.isPinned, server.hasStatePin = action.Attempt.Checksum != ChecksumOnly, action.Attempt.Checksum != ChecksumNone
+		server.frozenUntil = c.now + server.pinDelay
 		c.schedule(max(server.pinDelay-1, 0), func() {
 			c.execute(server, server.node.OnPinned(c.now, action.Attempt, c.now < server.gateOpenTime, nil))
 		})
@@ -208,6 +212,10 @@ func (c *testCluster) executeAction(server *testServer, action Action) {
 		} else {
 			c.finishExport(server, action.Attempt, action.Leaderships)
 		}
+	case ComputeSum:
+		c.runOn(server, server.sumDelay, func() { c.finishSum(server, action) })
+	case UnpinState:
+		server.hasStatePin = false
 	case Unpin:
 		server.isPinned = false
 	}
@@ -239,6 +247,9 @@ func (c *testCluster) runAttempt() *Status {
 	for _, server := range c.servers {
 		if server.isPinned || server.isSuspended || server.node.GetDeadline() != Never {
 			c.t.Errorf("server %d: pinned = %v, suspended = %v, deadline = %v, expected an idle server", server.id, server.isPinned, server.isSuspended, server.node.GetDeadline())
+		}
+		if server.hasStatePin {
+			c.t.Errorf("server %d has a state pin, expected none", server.id)
 		}
 		if duration := server.gateOpenTime - server.gateCloseTime; duration > DefaultHoldTimeout {
 			c.t.Errorf("server %d held writes for %v, expected at most %v", server.id, duration, DefaultHoldTimeout)

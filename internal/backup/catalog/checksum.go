@@ -2,11 +2,17 @@ package catalog
 
 import "github.com/lirawell/stillpoint/internal/backup/barrier"
 
-// OnChecksumRoundFailed counts the failure of an attempt with barrier.ChecksumOnly like that of a cut, so
-// that a persistently slow member loses its leaderships while no cut is attempted.
-func (m *Manager) OnChecksumRoundFailed(now Clock, status *barrier.Status) []Action {
+// OnChecksumRoundEnded reports an attempt with barrier.ChecksumOnly. The next cut waits if that attempt has
+// held writes, or has found the last hold too recent. A failure counts like that of a cut, so that a
+// persistently slow member loses its leaderships while no cut is attempted.
+func (m *Manager) OnChecksumRoundEnded(now Clock, status *barrier.Status) []Action {
 	m.now = now
 	m.attempts.refreshCluster()
-	m.attempts.retries.blameMember(*status.Failure, status.GetPhase())
+	if status.GetPhase() != barrier.PhasePrepare || status.Failure.Cause == barrier.CauseHoldRate {
+		m.attempts.retries.nextStartTime = max(m.attempts.retries.nextStartTime, now.Monotonic+barrier.MinHoldInterval+holdIntervalMargin)
+	}
+	if status.Failure != nil {
+		m.attempts.retries.blameMember(*status.Failure, status.GetPhase())
+	}
 	return m.advance()
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -46,7 +47,7 @@ func (e *NoAnswerError) Error() string {
 type Exchange struct {
 	Node base.NodeID
 	// Send transmits a packet to the Receive of another node. It may lose the packet, and must not block.
-	Send func(to base.NodeID, packet []byte)
+	Send func(lane transport.Lane, to base.NodeID, packet []byte) bool
 	// ListRelays returns the nodes that may forward a packet around a broken link.
 	ListRelays func() []base.NodeID
 
@@ -118,7 +119,6 @@ func (e *Exchange) sendQueries(pin *Pin, leaders []base.NodeID, queries []record
 	return answers, batches.Wait()
 }
 
-// sendBatch repeats its request through a random relay too, because a cut must succeed across a broken link.
 func (e *Exchange) sendBatch(ctx context.Context, pin *Pin, node base.NodeID, queries []record.ChecksumQuery) ([]record.ChecksumAnswer, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -130,9 +130,9 @@ func (e *Exchange) sendBatch(ctx context.Context, pin *Pin, node base.NodeID, qu
 	batch := openBatch{request, make(chan []record.ChecksumAnswer, 1)}
 	e.openBatches.Store(request.batchNumber, batch)
 	defer e.openBatches.Delete(request.batchNumber)
-	encoded, timeout := request.encode(), time.After(answerTimeout)
-	for delay := minResendDelay; ; delay = min(2*delay, maxResendDelay) {
-		e.Send(node, encoded)
+	timeout := time.After(answerTimeout)
+	for resendCount, delay := 0, minResendDelay; ; resendCount, delay = resendCount+1, min(2*delay, maxResendDelay) {
+		e.sendRequest(request, resendCount)
 		select {
 		case answers := <-batch.answers:
 			return answers, nil
@@ -142,22 +142,36 @@ func (e *Exchange) sendBatch(ctx context.Context, pin *Pin, node base.NodeID, qu
 			return nil, &NoAnswerError{node}
 		case <-time.After(delay):
 		}
-		relays := slices.DeleteFunc(e.ListRelays(), func(relay base.NodeID) bool { return relay == node || relay == e.Node })
-		if len(relays) > 0 {
-			e.Send(relays[rand.N(len(relays))], encoded)
-		}
+	}
+}
+
+// sendRequest starts with the lane of transactions, on which the nodes that share one are connected already.
+// A cut must depend neither on one link nor on the progress of transactions, so each resend also goes
+// through a random relay, and all but the first use the lane of the barrier.
+func (e *Exchange) sendRequest(request *packet, resendCount int) {
+	lane, encoded := transport.LaneTransaction, request.encode()
+	if resendCount > 1 {
+		lane = transport.LaneBarrier
+	}
+	e.Send(lane, request.destination, encoded)
+	if resendCount == 0 {
+		return
+	}
+	relays := slices.DeleteFunc(e.ListRelays(), func(relay base.NodeID) bool { return relay == request.destination || relay == e.Node })
+	if len(relays) > 0 {
+		e.Send(lane, relays[rand.N(len(relays))], encoded)
 	}
 }
 
 // Receive handles a packet that the node from has sent or forwarded. It takes ownership of encoded, and does not block.
-func (e *Exchange) Receive(from base.NodeID, encoded []byte) error {
+func (e *Exchange) Receive(lane transport.Lane, from base.NodeID, encoded []byte) error {
 	received, err := decodePacket(encoded)
 	switch {
 	case err != nil:
 	case received.destination != e.Node:
-		e.Send(received.destination, encoded)
+		e.Send(lane, received.destination, encoded)
 	case len(received.queries) > 0:
-		go e.answerBatch(from, &received)
+		go e.answerBatch(lane, from, &received)
 	default:
 		e.acceptAnswers(&received)
 	}
@@ -165,7 +179,7 @@ func (e *Exchange) Receive(from base.NodeID, encoded []byte) error {
 }
 
 // answerBatch sends nothing without the pin, because the barrier itself reports why that is gone.
-func (e *Exchange) answerBatch(from base.NodeID, request *packet) {
+func (e *Exchange) answerBatch(lane transport.Lane, from base.NodeID, request *packet) {
 	stored, _ := e.pins.Load(request.pin)
 	pin, isPinned := stored.(*Pin)
 	if !isPinned {
@@ -174,7 +188,7 @@ func (e *Exchange) answerBatch(from base.NodeID, request *packet) {
 	answers, err := record.AnswerChecksumQueries(pin, request.queries)
 	if err == nil {
 		response := packet{source: e.Node, destination: request.source, pin: request.pin, batchNumber: request.batchNumber, answers: answers}
-		e.Send(from, response.encode())
+		e.Send(lane, from, response.encode())
 	} else if pin.ctx.Err() == nil {
 		pin.onReadError(err)
 	}

@@ -55,7 +55,7 @@ type Result struct {
 	LiveBytes       int64 `json:"live_bytes,omitempty"`
 	LiveRecordCount int64 `json:"live_record_count,omitempty"`
 	// SizeDeviation is the root of the summed squared differences between the records' sizes and their mean.
-	// It is set if Request.ReportsSizeDeviation is, and the whole state was read.
+	// It is set if the whole state was read.
 	SizeDeviation int64 `json:"size_deviation,omitempty"`
 }
 
@@ -80,8 +80,6 @@ type Request struct {
 	PackBytes int64
 	// MaxBytes, unless 0, is the work after which no further range is started.
 	MaxBytes int64
-	// ReportsSizeDeviation needs base.ClusterVersion3.
-	ReportsSizeDeviation bool
 	// CheckRepository, unless nil, is called before the first pack.
 	CheckRepository func(context.Context) error
 	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it, and
@@ -222,9 +220,7 @@ func (e *exporter) openState(pin *storage.Pin, group base.GroupID, result *Resul
 			count, sum, squareSum = count+1, sum+size, squareSum+size*size
 			return visit(stored)
 		})
-		if e.ReportsSizeDeviation {
-			result.SizeDeviation = int64(math.Sqrt(max(squareSum-sum*sum/max(count, 1), 0)))
-		}
+		result.SizeDeviation = int64(math.Sqrt(max(squareSum-sum*sum/max(count, 1), 0)))
 		return err
 	}
 }

@@ -54,12 +54,15 @@ func (c *coordinator) runChecksumRound(ctx context.Context) (ChecksumRound, erro
 	defer context.AfterFunc(c.ctx, func() { cancel(cluster.ErrNotCoordinator) })()
 	for {
 		generation, status := c.runRoundAttempt(ctx)
+		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnChecksumRoundEnded(now, status) })
 		if status.Failure == nil {
 			return ChecksumRound{generation, *status.Checksum}, nil
 		}
-		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnChecksumRoundFailed(now, status) })
-		// A cut may be due as well, so the delay leaves it a random time in which members accept a hold.
-		if syncutil.Sleep(ctx, barrier.MinHoldInterval/4+rand.N(barrier.MinHoldInterval)) != nil {
+		delay := barrier.MinHoldInterval / 4
+		if status.Failure.Cause != barrier.CauseHoldRate {
+			delay += rand.N(barrier.MinHoldInterval) // A cut that is due sometimes gets its turn.
+		}
+		if syncutil.Sleep(ctx, delay) != nil {
 			return ChecksumRound{}, fmt.Errorf("compute the transaction checksum: %s: %w", status.Failure, context.Cause(ctx))
 		}
 	}

@@ -12,11 +12,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// startChecksumExchange uses the lane of transactions, on which the nodes that share one are connected already.
 func (s *Service) startChecksumExchange() {
 	s.checksums = &checksum.Exchange{
 		Node: s.config.Member.GetID(),
-		Send: func(to base.NodeID, packet []byte) { s.config.Transport.Send(transport.LaneTransaction, to, packet) },
+		Send: s.config.Transport.Send,
 		ListRelays: func() (relays []base.NodeID) {
 			for _, node := range s.config.Member.GetTopology().Nodes {
 				if !node.IsDown {
@@ -26,7 +25,15 @@ func (s *Service) startChecksumExchange() {
 			return relays
 		},
 	}
-	s.config.Transactions.SetChecksumHandler(s.checksums.Receive)
+	s.config.Transactions.SetChecksumHandler(func(from base.NodeID, packet []byte) {
+		s.receiveChecksumPacket(transport.LaneTransaction, from, packet)
+	})
+}
+
+func (s *Service) receiveChecksumPacket(lane transport.Lane, from base.NodeID, packet []byte) {
+	if err := s.checksums.Receive(lane, from, packet); err != nil {
+		s.config.Logger.Warn("dropped a checksum packet", "peer", from, "error", err)
+	}
 }
 
 // pinState takes a pin of its own, because the export releases each shard that it has read.

@@ -152,7 +152,6 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 	}
 	request.SnapshotID, request.Recipients = plan.ID, plan.Recipients
 	request.Node, request.Engine, request.Pacer = s.member.id, s.config.Engine, s.config.Pacer
-	request.ReportsSizeDeviation = s.config.Member.GetTopology().ClusterVersion >= base.ClusterVersion3
 	request.CheckRepository = func(ctx context.Context) error {
 		err := request.Repository.CheckCluster(ctx, plan.Series)
 		if errors.Is(err, repository.ErrSequenceMissing) {

@@ -172,6 +172,10 @@ func (s *Service) send(send barrier.Send) {
 }
 
 func (s *Service) receive(from base.NodeID, payload []byte) {
+	if txn.IsChecksumPacket(payload) {
+		s.receiveChecksumPacket(transport.LaneBarrier, from, payload)
+		return
+	}
 	message, err := barrier.DecodeMessage(payload)
 	if err != nil {
 		s.config.Logger.Warn("dropped a barrier message", "peer", from, "error", err)

@@ -10,7 +10,7 @@ import (
 // EvidenceKind is the first byte of an entry in a record of KindEvidence.
 type EvidenceKind uint8
 
-// The kinds of entries. Those from EvidenceOfWriteSet on need base.ClusterVersion3.
+// The kinds of entries.
 const (
 	// EvidenceOfHome is a committed attempt whose id the shard owns.
 	EvidenceOfHome EvidenceKind = 2

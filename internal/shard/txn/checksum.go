@@ -9,19 +9,20 @@ import (
 // connections of transactions. They need base.FeatureTransactionChecksum.
 const ChecksumPacketTag = 0x81
 
+// IsChecksumPacket reports whether packet starts with ChecksumPacketTag.
+func IsChecksumPacket(packet []byte) bool { return len(packet) > 0 && packet[0] == ChecksumPacketTag }
+
 // SetChecksumHandler sets the receiver of the packets with ChecksumPacketTag. It must not block.
-func (s *Service) SetChecksumHandler(handler func(from base.NodeID, packet []byte) error) {
+func (s *Service) SetChecksumHandler(handler func(from base.NodeID, packet []byte)) {
 	s.checksumHandler.Store(&handler)
 }
 
 // dispatchPacket receives all packets of transport.LaneTransaction.
 func (s *Service) dispatchPacket(from base.NodeID, packet []byte) {
-	if len(packet) == 0 || packet[0] != ChecksumPacketTag {
+	if !IsChecksumPacket(packet) {
 		s.receive(from, packet)
 	} else if handler := s.checksumHandler.Load(); handler != nil {
-		if err := (*handler)(from, packet); err != nil {
-			s.config.Logger.Warn("dropped a checksum packet", "peer", from, "error", err)
-		}
+		(*handler)(from, packet)
 	}
 }
 

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -13,11 +12,8 @@ import (
 type guardCheck struct {
 	// checkedPart is the failed part. It is nil unless the current or next attempt is a guard check.
 	checkedPart *part
-	// isErrorVerified means that a guard check has found such an instant. Before base.ClusterVersion3, it may
-	// instead have found a guard that itself fails with an error, which no vote can lock then.
+	// isErrorVerified means that a guard check has found such an instant.
 	isErrorVerified bool
-	// acceptsNonIntegers is the argument of kv.SelectGuards.
-	acceptsNonIntegers bool
 }
 
 // findPartToCheck returns a refused part of t if its error needs a guard check, and otherwise nil.
@@ -40,14 +36,13 @@ func (t *Transaction) restrictToGuards(target *part, sent *message) {
 		return
 	}
 	if target != t.checkedPart {
-		sent.operations = kv.SelectGuards(sent.operations, t.acceptsNonIntegers)
+		sent.operations = kv.SelectGuards(sent.operations)
 	}
 }
 
 // advanceGuardCheck replaces advanceAttempt.
 func (c *coordinator) advanceGuardCheck(job *Transaction) {
 	checked, isReady := job.checkedPart, true
-	job.acceptsNonIntegers = c.getClusterVersion() >= base.ClusterVersion3
 	if job.isWithdrawn || checked.state == partGranted || job.countParts(partRefused, partRefused) > 0 {
 		job.isErrorVerified = job.failure != nil && job.failure.Number >= kv.MaxStepCount
 		job.checkedPart = nil

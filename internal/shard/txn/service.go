@@ -82,7 +82,7 @@ type Service struct {
 	background  sync.WaitGroup
 	readPermits *semaphore.Weighted
 	// checksumHandler is nil until SetChecksumHandler.
-	checksumHandler atomic.Pointer[func(from base.NodeID, packet []byte) error]
+	checksumHandler atomic.Pointer[func(from base.NodeID, packet []byte)]
 }
 
 // NewService starts coordinating transactions, recovering orphans and reclaiming old ids.

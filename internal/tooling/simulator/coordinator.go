@@ -77,7 +77,7 @@ func (c *coordinator) endTerm() {
 func (c *coordinator) takeOver() {
 	p, s := c.process, c.process.simulation
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: c.describeCluster, Target: catalog.Target{Series: clusterID},
+		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: c.describeCluster, Target: catalog.Target{Repository: p.topology.RepositoryURL, Series: clusterID},
 		NewUploadID: s.newUploadID, NewSeries: func() string { return "forked" },
 		MaxAttemptBytes: s.random.Int64N(3), MergeInterval: s.drawDuration(time.Second, 10*time.Second),
 	}, s.catalogs[p.readSystemRecord(catalogKey)].Clone(), p.readClock())

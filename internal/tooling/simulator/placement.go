@@ -55,7 +55,6 @@ func (s *simulation) startCluster(nodeCount int) {
 		return nodes
 	}
 	editor, layout := topology.New(clusterID, replicaCount, "/repository"), topology.Layout{Generation: firstGeneration}
-	editor.ClusterVersion = base.ClusterVersion(base.FeatureTransactionChecksum) - 1
 	if s.checksum.isEnabled && !s.checksum.isUpgraded {
 		editor.ClusterVersion = base.MaxClusterVersion
 	}

@@ -24,6 +24,8 @@ type Builder struct {
 	CutTime time.Time
 	// MayHavePartialTransactions is that of the following cuts.
 	MayHavePartialTransactions bool
+	// TransactionChecksum is that of the following manifests.
+	TransactionChecksum *record.Checksum
 
 	t             testing.TB
 	target        *repository.Repository
@@ -100,7 +102,7 @@ func (b *Builder) Publish() string {
 	now := cmp.Or(b.CutTime, time.Now())
 	manifest := repository.Manifest{
 		ID: id, Kind: b.Kind, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Recipients: b.Recipients,
-		MayHavePartialTransactions: b.MayHavePartialTransactions,
+		MayHavePartialTransactions: b.MayHavePartialTransactions, TransactionChecksum: b.TransactionChecksum,
 	}
 	b.PublishChange(repository.Change{Time: now, Cut: &repository.Cut{Manifest: manifest, Shards: b.shards, IsRecoveryPoint: true}})
 	for index := range b.shards {

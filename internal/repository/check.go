@@ -13,18 +13,21 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
-// CheckBufferBytes is the size of one read of a check. It is a whole number of age chunks.
+// CheckBufferBytes is the default size of one read of a check. It is a whole number of age chunks.
 const CheckBufferBytes = 16 * ageChunkBytes
 
 // PackChecker checks the stored bytes of packs and pieces. It needs no decryption key.
 type PackChecker struct {
 	objects objectStore
-	// bufferCount is the argument of WithCheckBuffers, or 0.
+	// CheckPieces makes bufferCount concurrent reads of up to readBytes each.
 	bufferCount int
+	readBytes   int64
 }
 
 // NewPackChecker returns the PackChecker of source.
-func NewPackChecker(source *Repository) PackChecker { return PackChecker{objects: source.objectStore} }
+func NewPackChecker(source *Repository) PackChecker {
+	return PackChecker{objects: source.objectStore, bufferCount: 1, readBytes: CheckBufferBytes}
+}
 
 // FindMissingPacks returns those of packs that are absent or have the wrong size. It makes one
 // listing per attempt that wrote them. An unmounted directory makes all packs appear missing, so the
@@ -69,14 +72,21 @@ func (c PackChecker) confirmMissingPacks(ctx context.Context, packs []Pack) ([]P
 	return slices.DeleteFunc(packs, func(pack Pack) bool { return pack == Pack{} }), err
 }
 
+// needsExactSize is false for a shard table, which is one piece whose size no reader checks.
+func (p Pack) needsExactSize() bool { return !strings.HasPrefix(p.Name, ShardTableName) }
+
+func (p Pack) newSizeError() error {
+	return fmt.Errorf("%s does not have the expected size of %d bytes: %w", p.GetPath(), p.Size, base.ErrCorrupt)
+}
+
 // CheckPackSize returns an error unless pack has its recorded size, without which readers refuse all of its pieces.
 func (c PackChecker) CheckPackSize(ctx context.Context, pack Pack) error {
-	if strings.HasPrefix(pack.Name, ShardTableName) {
-		return nil // A table is one piece, and no reader checks its size.
+	if !pack.needsExactSize() {
+		return nil
 	}
 	count, err := c.objects.readObject(ctx, pack.GetPath(), make([]byte, 2), pack.Size-1)
 	if err == nil && count != 1 {
-		return fmt.Errorf("%s does not have the expected size of %d bytes: %w", pack.GetPath(), pack.Size, base.ErrCorrupt)
+		return pack.newSizeError()
 	}
 	return c.objects.confirmNotFound(ctx, err)
 }
@@ -96,14 +106,14 @@ func (c PackChecker) CheckPack(ctx context.Context, pack Pack, wait Pacer) error
 		if err := wait.waitForBytes(ctx, len(buffer)); err != nil {
 			return err
 		}
-		count, err = c.objects.driver.ReadAt(ctx, path, buffer, size)
+		count, err = c.objects.readObject(ctx, path, buffer, size)
 		if err != nil {
 			return c.objects.confirmNotFound(ctx, err)
 		}
 		checksum = crc32.Update(checksum, castagnoliTable, buffer[:count])
 	}
 	if size != pack.Size {
-		return fmt.Errorf("%s does not have the expected size of %d bytes: %w", path, pack.Size, base.ErrCorrupt)
+		return pack.newSizeError()
 	}
 	if checksum != pack.Checksum {
 		return fmt.Errorf("checksum mismatch in %s: %w", path, base.ErrCorrupt)
@@ -147,73 +157,26 @@ func addChunkChecksum(pieceChecksum, chunkChecksum uint32) uint32 {
 	return crc32.Update(pieceChecksum, castagnoliTable, binary.BigEndian.AppendUint32(nil, chunkChecksum))
 }
 
-// CheckPiece reads and checks the stored bytes that piece needs, and no others. It needs no decryption
-// key. wait, if not nil, is called before each read. IsDamage tells loss from an outage.
-func (c PackChecker) CheckPiece(ctx context.Context, piece Piece, wait Pacer) (err error) {
-	if piece.Checksum == 0 {
-		return c.checkFormat1Piece(ctx, piece, wait)
-	}
-	var checksum uint32
-	if piece.Pack.KeyID == "" {
-		err = c.readStoredRange(ctx, piece.Pack, piece.Offset, piece.Offset+piece.Length, wait, func(data []byte) {
-			checksum = crc32.Update(checksum, castagnoliTable, data)
-		})
-	} else {
-		checksum, err = c.computeEncryptedChecksum(ctx, piece, wait)
-	}
-	if err == nil && checksum != piece.Checksum {
-		return fmt.Errorf("checksum mismatch in the piece at offset %d of %s: %w", piece.Offset, piece.Pack.GetPath(), base.ErrCorrupt)
-	}
-	return err
-}
-
-func (c PackChecker) computeEncryptedChecksum(ctx context.Context, piece Piece, wait Pacer) (checksum uint32, err error) {
-	for _, chunks := range listChunkRanges(piece) {
-		err := c.readStoredRange(ctx, piece.Pack, piece.Pack.getChunkOffset(chunks.start), piece.Pack.getChunkOffset(chunks.end), wait, func(data []byte) {
-			for chunk := range slices.Chunk(data, ageChunkBytes) {
-				checksum = addChunkChecksum(checksum, crc32.Checksum(chunk, castagnoliTable))
-			}
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	return checksum, nil
-}
-
-// WithCheckBuffers returns a checker whose CheckPiece reads bufferCount ranges of CheckBufferBytes concurrently.
+// WithCheckBuffers returns a checker that makes bufferCount concurrent reads of a pack.
 func (c PackChecker) WithCheckBuffers(bufferCount int) PackChecker {
 	c.bufferCount = bufferCount
 	return c
 }
 
-// readStoredRange passes the bytes [start, end) of pack to visit, CheckBufferBytes at a time.
-func (c PackChecker) readStoredRange(ctx context.Context, pack Pack, start, end int64, wait Pacer, visit func([]byte)) error {
-	buffer := make([]byte, min(max(end-start, 0), int64(max(c.bufferCount, 1))*CheckBufferBytes))
-	for offset := start; offset < end; offset += int64(len(buffer)) {
-		parts := slices.Collect(slices.Chunk(buffer[:min(end-offset, int64(len(buffer)))], CheckBufferBytes))
-		err := runParallel(ctx, len(parts), func(ctx context.Context, index int) error {
-			if err := wait.waitForBytes(ctx, len(parts[index])); err != nil {
-				return err
-			}
-			return c.objects.readExactly(ctx, pack.GetPath(), parts[index], offset+int64(index)*CheckBufferBytes)
-		})
-		if err != nil {
-			return err
-		}
-		for _, part := range parts {
-			visit(part)
-		}
-	}
-	return nil
+// WithReadBytes returns a checker whose reads have up to readBytes.
+func (c PackChecker) WithReadBytes(readBytes int64) PackChecker {
+	c.readBytes = readBytes
+	return c
 }
 
-// checkFormat1Piece checks a piece without a checksum. Its hashes need the plaintext, so an encrypted
-// one is judged by its whole pack.
-func (c PackChecker) checkFormat1Piece(ctx context.Context, piece Piece, wait Pacer) error {
-	if piece.Pack.KeyID != "" {
-		return c.CheckPack(ctx, piece.Pack, wait)
-	}
+// WithoutRereads returns a checker that takes one failed read for damage. Another checker must confirm its findings.
+func (c PackChecker) WithoutRereads() PackChecker {
+	c.objects.skipsRereads = true
+	return c
+}
+
+// checkBlockHashes reads every block of a plaintext piece.
+func (c PackChecker) checkBlockHashes(ctx context.Context, piece Piece, wait Pacer) error {
 	reader := PieceReader{objects: c.objects}.NewIterator(ctx, []Piece{piece}).heap[0]
 	if err := reader.open(); err != nil {
 		return err

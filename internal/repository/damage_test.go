@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -42,13 +44,52 @@ func TestOneUnreadableObjectIsDamageAndAnUnreadableRepositoryIsNot(t *testing.T)
 		{store, "", statusError(400)}: false, {store, tablePath, statusError(429)}: false, {store, tablePath, statusError(0)}: false,
 		{store, tablePath, syscall.EMFILE}: false, {store, tablePath, &net.OpError{Err: syscall.ECONNRESET}}: false,
 	} {
-		_, err := New(failing, Options{}).ReadShards(t.Context(), manifest)
+		var err error
+		synctest.Test(t, func(t *testing.T) { _, err = New(failing, Options{}).ReadShards(t.Context(), manifest) })
 		if err == nil || IsDamage(err) != isExpected {
 			t.Fatalf("error with bad sectors under %q = %v, expected IsDamage = %v", failing.prefix, err, isExpected)
 		}
 		if paths := ListNamedObjects("/data/backups/"+tablePath+": "+err.Error(), "c"); !slices.Equal(paths, []string{tablePath}) {
 			t.Errorf("objects named in %q = %q, expected %s", err, paths, tablePath)
 		}
+	}
+}
+
+// recoveringDriver is a badSectorDriver until recoveryTime.
+type recoveringDriver struct {
+	badSectorDriver
+	recoveryTime time.Time
+}
+
+func (d *recoveringDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	if time.Now().Before(d.recoveryTime) {
+		return d.badSectorDriver.ReadAt(ctx, name, buffer, offset)
+	}
+	return d.Driver.ReadAt(ctx, name, buffer, offset)
+}
+
+func TestFailedReadsProveDamageOnlyIfTheyLast(t *testing.T) {
+	for _, readErr := range []error{statusError(500), statusError(400), ErrAccessDenied, syscall.EIO} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newMapDriver()
+			pack := Pack{SnapshotID: FormatID("c", 1), Name: "n1-0", Size: 1}
+			store.objects[pack.GetPath()], store.objects[clusterPrefix+"c"] = []byte("1"), []byte("c")
+			failing := &recoveringDriver{badSectorDriver: badSectorDriver{store, dataPrefix, readErr}}
+			source := New(failing, Options{})
+			for range 3 {
+				failing.recoveryTime = time.Now().Add(25 * time.Second)
+				mustSucceed(t, NewPackChecker(source).CheckPackSize(t.Context(), pack))
+			}
+			failing.recoveryTime = maxTime
+			for _, isExpected := range []bool{false, true} {
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				err := NewPackChecker(source).CheckPackSize(ctx, pack)
+				cancel()
+				if paths := source.ListFailingObjects(time.Time{}); err == nil || IsDamage(err) != isExpected || len(paths) != 1 {
+					t.Errorf("error = %v with the failing objects %v, expected one, and IsDamage = %t", err, paths, isExpected)
+				}
+			}
+		})
 	}
 }
 

@@ -72,7 +72,7 @@ func (r *Repository) readTable(ctx context.Context, reference format1TableRefere
 func (r *Repository) readEncodedTable(ctx context.Context, reference format1TableReference) ([]byte, error) {
 	// The extra byte detects appended data.
 	encoded := make([]byte, reference.size+1)
-	length, err := r.driver.ReadAt(ctx, reference.getPath(), encoded, 0)
+	length, err := r.readObject(ctx, reference.getPath(), encoded, 0)
 	if err != nil {
 		return nil, r.confirmNotFound(ctx, err)
 	}

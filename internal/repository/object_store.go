@@ -5,40 +5,39 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
-// errUnreadable means that one object cannot be read although others can, as with a bad sector.
-var errUnreadable = errors.New("the object is unreadable")
-
-// rereadDelay separates the two failed reads that make an object unreadable. The second has rereadTryCount tries.
-const (
-	rereadDelay    = 200 * time.Millisecond
-	rereadTryCount = 4
-)
-
 // objectStore reads objects by name, and classifies the errors of its driver. It knows no format and no key.
-type objectStore struct{ driver driver.Driver }
+type objectStore struct {
+	driver   driver.Driver
+	failures *readFailures
+	// skipsRereads makes the first failed read return errUnreadable, for a caller that confirms it later.
+	skipsRereads bool
+}
 
-// readObject is ReadAt of the driver. It returns errUnreadable if an I/O error, a refusal or a server error repeats
-// while the object of its cluster can be read. The failure of a whole store says nothing about the data.
+// readObject is ReadAt of the driver, with the rule that tells damage from an outage. An overload, a broken
+// connection or a failure of the whole store proves nothing, and is returned. Any other failure is read again until
+// it ends. Once it has lasted for unreadableDuration, the result is errUnreadable.
 func (o objectStore) readObject(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
-	for isRepeated := false; ; isRepeated = true {
+	for position := (readPosition{name, offset}); ; {
 		count, err := o.driver.ReadAt(ctx, name, buffer, offset)
-		if err == nil || !driver.IsObjectError(err) || !o.isClusterReadable(ctx, findObjectCluster(name)) {
+		if err != nil && !driver.IsObjectError(err) {
 			return count, err
 		}
-		if isRepeated {
+		if err == nil || !o.isClusterReadable(ctx, findObjectCluster(name)) && ctx.Err() == nil {
+			o.failures.periods.Delete(position)
+			return count, err
+		}
+		if o.failures.recordFailure(position) >= unreadableDuration || o.skipsRereads {
 			return 0, fmt.Errorf("%s: %w: %w", name, errUnreadable, err)
 		}
-		if err := syncutil.Sleep(ctx, rereadDelay); err != nil {
-			return 0, err
+		if sleepErr := syncutil.Sleep(ctx, rereadInterval); sleepErr != nil {
+			return 0, fmt.Errorf("%w after the error: %w", sleepErr, err)
 		}
-		ctx = driver.WithTryLimit(ctx, rereadTryCount)
 	}
 }
 

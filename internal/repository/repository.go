@@ -126,7 +126,7 @@ func Open(ctx context.Context, location string, options Options) (*Repository, e
 
 // New returns a client of the repository in store.
 func New(store driver.Driver, options Options) *Repository {
-	return &Repository{objectStore: objectStore{store}, options: options, policies: new(policyCache)}
+	return &Repository{objectStore: objectStore{driver: store, failures: new(readFailures)}, options: options, policies: new(policyCache)}
 }
 
 // WithCache returns a client for a reader of many consecutive snapshots, which share most pieces.

@@ -42,4 +42,4 @@ reading or writing all of its bytes: 30 TB every 5 s for recovery points, which 
 
 **Tests.** snapshot `TestSnapshotDoesNotBuildOnACorruptPack`, `TestSnapshotDoesNotBuildOnACorruptLargePiece`,
 `TestRecoveryPointDoesNotBuildOnATruncatedPack`, `TestDamageThatARestoreFindsUnlistsTheSnapshot`.
-`TestKnownIssueSnapshotBuildsOnCorruptionBeyondItsCheck` is the expected failure for what remains.
+`TestLimitSnapshotBuildsOnCorruptionBeyondItsCheck` is the expected failure for what remains.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"os"
 	"strings"
@@ -20,6 +21,31 @@ func expectNoPlaintext(t *testing.T, repository string) {
 			t.Errorf("%s has plaintext", path)
 		}
 	}
+}
+
+func TestNodeReportsAndReloadsAnOutdatedIdentityFile(t *testing.T) {
+	t.Parallel()
+	oldKeys, newKeys := generateKeys(t), generateKeys(t)
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 1,
+		InitArguments: []string{"--recipient", oldKeys("encryption.pub")}, ServerArguments: passToAllServers("--identity-file", oldKeys("encryption.key"))})
+	writeKeys(t, cluster, generateAccounts("acct:", 10))
+	cluster.MustRunAdmin("snapshot", "settings", "--recipient", newKeys("encryption.pub"))
+	id := cluster.MustCreateSnapshot().ID
+	checkStatus := func() error {
+		_, err := cluster.RunAdmin(t.Context(), "status", "--check")
+		return err
+	}
+	clustertest.WaitUntil(t, func() error {
+		if err := checkStatus(); err == nil || !strings.Contains(err.Error(), "[1 2 3] cannot decrypt the newest cut") {
+			return fmt.Errorf("expected status --check to name all nodes: %w", err)
+		}
+		return nil
+	})
+	if err := os.Rename(newKeys("encryption.key"), oldKeys("encryption.key")); err != nil {
+		t.Fatal(err)
+	}
+	cluster.MustRunAdmin("restore", id, "--replace", "--yes")
+	clustertest.WaitUntil(t, checkStatus)
 }
 
 func TestEncryptionSurvivesFailoverAndRotation(t *testing.T) {

@@ -35,7 +35,7 @@ func TestSnapshotDoesNotBuildOnACorruptPack(t *testing.T) {
 }
 
 // The check of a new snapshot skips a piece that it cannot read in time.
-func TestKnownIssueSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
+func TestLimitSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
 	c, packPath := startClusterWithLargePiece(t, 50)
 	c.flipByte(packPath)
 	_, err := c.VerifySnapshot(t.Context(), c.MustCreateSnapshot().ID)

@@ -33,9 +33,11 @@ const (
 	pieceCheckDuration = 3 * time.Second
 	pieceCheckTimeout  = 8 * time.Second
 	// The coordinator reads the batch of a node that is pieceCheckNodeTimeout later than the scrub's rate explains.
-	pieceCheckNodeTimeout = 2 * time.Second
-	pieceCheckBatchBytes  = 16 << 20
-	pieceCheckBatchLength = 256
+	pieceCheckNodeTimeout    = 2 * time.Second
+	pieceCheckBatchBytes     = 16 << 20
+	pieceCheckBatchPackCount = 256
+	// The check ends when an overloaded repository has refused one of its reads pieceCheckTryCount times.
+	pieceCheckTryCount = 3
 )
 
 var errPieceCheckEnded = errors.New("the check has no time for further shards")
@@ -61,17 +63,32 @@ func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.
 
 // checkCutObjects returns an error for which repository.IsDamage is true if manifest needs a lost or corrupt
 // object. It asks for a scrub of that object, and passes the shards with damaged packs to onDamage, unless that is nil.
+// A new cut waits for the scrub of an object whose reads still fail at the end of the check.
 func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
 	var missing cutDamage
 	var listErr error
 	var listing sync.WaitGroup
+	startTime := time.Now()
 	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, pieceCheckTimeout) })
 	damage, err := c.findCorruptPacksInTime(ctx, store, manifest)
 	listing.Wait()
-	if listErr != nil || missing.paths != nil {
+	if repository.IsDamage(listErr) || missing.paths != nil {
 		damage, err = missing, listErr
 	}
-	return c.handleCutDamage(ctx, store, damage, err, onDamage)
+	var failingPaths []string
+	if time.Since(startTime) >= pieceCheckTimeout { // Otherwise each failed read of this check has had its verdict.
+		failingPaths = store.ListFailingObjects(startTime)
+	}
+	if err := c.handleCutDamage(ctx, store, damage, err, onDamage); err != nil || len(failingPaths) == 0 {
+		return err
+	}
+	if err := c.addSuspectedPaths(ctx, failingPaths); err != nil {
+		return err
+	}
+	if onDamage == nil {
+		return fmt.Errorf("reads of %s fail; repeat the command when the scrub has judged that object", failingPaths[0])
+	}
+	return c.waitForClearedChains(ctx)
 }
 
 // checkPointObjects is checkCutObjects for a recovery point. It reads no pack, and does nothing until a check is due.
@@ -99,7 +116,8 @@ func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.R
 // handleCutDamage acts on the result of a check, as checkCutObjects describes.
 func (c *coordinator) handleCutDamage(ctx context.Context, store *repository.Repository, damage cutDamage, err error, onDamage func(map[base.ShardID]bool)) error {
 	if damage.paths == nil && !repository.IsDamage(err) {
-		return err
+		c.logFailure("the check of a cut was interrupted, and leaves the rest to the scrub", err)
+		return ctx.Err()
 	}
 	header := c.getHeader()
 	if err := store.CheckSequence(ctx, header.Series, header.Head.Number); err != nil {
@@ -176,6 +194,7 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 			}
 			owners[computePieceKey(&piece)] = owner{piece.Pack, shard.ID}
 			if err := checker.addPiece(checkContext, piece); err != nil {
+				c.checkedShardCount.Store(int64(shard.ID))
 				return err
 			}
 		}

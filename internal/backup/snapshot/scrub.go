@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 const (
@@ -162,11 +163,14 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 			s.verification.CutNumber = max(s.verification.CutNumber, snapshot.Number)
 		}
 	}
+	if err := s.checkMounted(ctx); err != nil {
+		return err
+	}
 	// A snapshot that was decided before the newest cut was checked can share its damage, and so can a point that
 	// was held before its period was reported.
-	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.addForgottenSnapshots, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints, s.checkSnapshots}
+	steps := []func(context.Context) error{s.checkInitialCut, s.addForgottenSnapshots, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints, s.checkSnapshots}
 	for _, step := range steps {
-		if err := step(ctx); err != nil {
+		if err := step(driver.WithBackgroundPriority(ctx)); err != nil {
 			return err
 		}
 	}

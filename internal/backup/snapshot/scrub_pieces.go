@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,14 +19,18 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 const (
 	// A batch of pieces goes to one node, and ends at either limit.
 	scrubBatchBytes  = 256 << 20
 	scrubBatchLength = 1024
-	// scrubParallelism is the number of pieces that one node reads at a time.
-	scrubParallelism = 8
+	// scrubParallelism is the number of packs that one node reads at a time, each with requests of up to maxScrubReadBytes.
+	scrubParallelism  = 8
+	maxScrubReadBytes = 8 << 20
+	// A cut lists its pieces by shard. Up to scrubGroupingLength small ones wait for the others of their packs.
+	scrubGroupingLength = 1 << 18
 	// scrubConfirmationDelay separates the two failed reads that count as damage.
 	scrubConfirmationDelay = time.Second
 	// A node has scrubBatchTimeout for a batch, plus a second for each minScrubBytesPerSecond, plus
@@ -37,23 +42,80 @@ const (
 
 var scrubMethod = transport.Method[scrubRequest, []string]{Name: "snapshot.scrub"}
 
-// scrubRequest asks a node to read pieces. The response describes the damage of each, or has "" for none.
+// scrubRequest asks a node to read pieces. The response describes the suspected damage of each, or has "" for none.
 type scrubRequest struct {
 	catalog.Target
 	Pieces         []repository.Piece
 	BytesPerSecond int64
-	// IsUrgent is set if a snapshot waits for the result, which a later scrub confirms. A node of release 0.2.0
-	// refuses it, and the coordinator reads instead.
+	// IsUrgent is set if a snapshot waits for the result, which a later scrub confirms.
 	IsUrgent bool `json:",omitempty"`
 }
 
+// scrubPieces reads each piece once. The coordinator confirms what it reports.
 func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]string, error) {
+	return s.readPieces(ctx, request, false)
+}
+
+// readPieces describes the damage of each piece. A confirmation waits until a failing read succeeds or proves damage.
+func (s *Service) readPieces(ctx context.Context, request scrubRequest, isConfirmation bool) ([]string, error) {
 	store, err := s.openRepository(ctx, request.Repository)
 	if err != nil {
 		return nil, err
 	}
+	checker, wait := repository.NewPackChecker(store), s.newScrubPacer(request)
+	if !isConfirmation {
+		checker = checker.WithoutRereads()
+	}
+	indexesByPack := map[repository.Pack][]int{}
+	for index, piece := range request.Pieces {
+		indexesByPack[piece.Pack] = append(indexesByPack[piece.Pack], index)
+	}
+	descriptions := make([]string, len(request.Pieces))
+	readers, readContext := errgroup.WithContext(driver.WithBackgroundPriority(ctx))
+	readers.SetLimit(scrubParallelism)
+	if request.IsUrgent && !isConfirmation {
+		readContext = driver.WithTryLimit(readContext, pieceCheckTryCount)
+	}
+	for _, indexes := range indexesByPack {
+		readers.Go(func() error {
+			var pieces []repository.Piece
+			for _, index := range indexes {
+				pieces = append(pieces, request.Pieces[index])
+			}
+			bufferCount, readBytes := s.planCheckBuffers(pieces, request.IsUrgent)
+			if err := s.scrubMemory.ReserveBytes(readContext, bufferCount*readBytes); err != nil {
+				return err
+			}
+			defer s.scrubMemory.ReleaseBytes(bufferCount * readBytes)
+			damages, err := checker.WithCheckBuffers(int(bufferCount)).WithReadBytes(readBytes).CheckPieces(readContext, pieces, wait)
+			for position, damage := range damages {
+				if damage != nil {
+					descriptions[indexes[position]] = damage.Error()
+				}
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil || cmp.Or(descriptions...) == "" {
+		return descriptions, err
+	}
+	// This tells lost objects from a node that sees another directory.
+	return descriptions, store.CheckCluster(ctx, request.Series)
+}
+
+// planCheckBuffers returns the number and the size of the concurrent reads for pieces of one pack. Few large reads
+// cost least, and many small ones end soonest.
+func (s *Service) planCheckBuffers(pieces []repository.Piece, isUrgent bool) (bufferCount, readBytes int64) {
+	memoryBytes := max(min(s.scrubMemory.GetLimitBytes()/2, maxScrubReadBytes), repository.CheckBufferBytes)
+	if isUrgent && slices.ContainsFunc(pieces, func(piece repository.Piece) bool { return piece.Length >= pieceCheckBatchBytes }) {
+		return memoryBytes >> 20, 1 << 20
+	}
+	return 1, min(max(pieces[0].Pack.Size, 1), memoryBytes)
+}
+
+func (s *Service) newScrubPacer(request scrubRequest) repository.Pacer {
 	limiter := rate.NewLimiter(rate.Limit(request.BytesPerSecond), 2<<20)
-	wait := func(ctx context.Context, byteCount int) error {
+	return func(ctx context.Context, byteCount int) error {
 		priority := pace.PriorityBulk
 		if !request.IsUrgent {
 			priority = pace.PriorityScrub
@@ -61,47 +123,6 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 		}
 		return errors.Join(syncutil.Sleep(ctx, limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay()), s.config.Pacer.WaitForBytes(ctx, priority, byteCount))
 	}
-	damages := make([]string, len(request.Pieces))
-	readPieces := func(isConfirmation bool) error {
-		var readers errgroup.Group
-		readers.SetLimit(scrubParallelism)
-		sizeChecks := map[repository.Pack]func() error{}
-		for index, piece := range request.Pieces {
-			if isConfirmation && damages[index] == "" {
-				continue
-			}
-			damages[index] = ""
-			checkSize := sizeChecks[piece.Pack]
-			if checkSize == nil {
-				checkSize = sync.OnceValue(func() error { return repository.NewPackChecker(store).CheckPackSize(ctx, piece.Pack) })
-				sizeChecks[piece.Pack] = checkSize
-			}
-			bufferCount := int64(1)
-			if request.IsUrgent && piece.Length >= pieceCheckBatchBytes {
-				bufferCount = max(1, min(scrubParallelism, s.scrubMemory.GetLimitBytes()/repository.CheckBufferBytes/2))
-			}
-			readers.Go(func() error {
-				if err := s.scrubMemory.ReserveBytes(ctx, bufferCount*repository.CheckBufferBytes); err != nil {
-					return err
-				}
-				defer s.scrubMemory.ReleaseBytes(bufferCount * repository.CheckBufferBytes)
-				err := checkSize()
-				if err == nil {
-					err = repository.NewPackChecker(store).WithCheckBuffers(int(bufferCount)).CheckPiece(ctx, piece, wait)
-				}
-				if repository.IsDamage(err) {
-					damages[index], err = err.Error(), nil
-				}
-				return err
-			})
-		}
-		return readers.Wait()
-	}
-	if err := readPieces(false); err != nil || request.IsUrgent || slices.Max(append(damages, "")) == "" {
-		return damages, err
-	}
-	// The last check tells lost objects from a node that sees another directory.
-	return damages, errors.Join(syncutil.Sleep(ctx, scrubConfirmationDelay), readPieces(true), store.CheckCluster(ctx, request.Series))
 }
 
 // pieceKey identifies a piece among the millions of a large cut.
@@ -119,9 +140,14 @@ func computePieceKey(piece *repository.Piece) pieceKey {
 
 // pieceChecker spreads batches of pieces over the nodes, one batch for each at a time.
 type pieceChecker struct {
-	coordinator *coordinator
-	batch       scrubRequest
-	batchBytes  int64
+	coordinator    *coordinator
+	batch          scrubRequest
+	batchBytes     int64
+	batchPackCount int
+	// pending has the pieces that are in no batch yet.
+	pending      map[repository.Pack][]repository.Piece
+	pendingCount int
+	pendingBytes int64
 	// scrubBytesPerSecond is the rate that is expected of a node. The batch may permit more.
 	scrubBytesPerSecond int64
 	idleNodes           chan base.NodeID
@@ -135,7 +161,7 @@ type pieceChecker struct {
 
 func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pieceChecker {
 	nodes := c.system.GetTopology().Nodes
-	checker := &pieceChecker{coordinator: c, idleNodes: make(chan base.NodeID, len(nodes)+1), damages: map[pieceKey]string{},
+	checker := &pieceChecker{coordinator: c, idleNodes: make(chan base.NodeID, len(nodes)+1), damages: map[pieceKey]string{}, pending: map[repository.Pack][]repository.Piece{},
 		batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond, IsUrgent: isUrgent}}
 	checker.scrubBytesPerSecond = header.Settings.ScrubBytesPerSecond
 	if isUrgent {
@@ -153,15 +179,47 @@ func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pi
 
 // addPiece may block until a node is idle.
 func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) error {
-	p.batch.Pieces, p.batchBytes = append(p.batch.Pieces, piece), p.batchBytes+piece.Length
-	maxLength, maxBytes := scrubBatchLength, int64(scrubBatchBytes)
-	if p.batch.IsUrgent {
-		maxLength, maxBytes = pieceCheckBatchLength, pieceCheckBatchBytes
+	if piece.Length >= maxScrubReadBytes {
+		return p.addToBatch(ctx, []repository.Piece{piece})
 	}
-	if len(p.batch.Pieces) < maxLength && p.batchBytes < maxBytes {
-		return nil
+	p.pending[piece.Pack] = append(p.pending[piece.Pack], piece)
+	p.pendingCount, p.pendingBytes = p.pendingCount+1, p.pendingBytes+piece.Length
+	// An urgent check must be able to end after any batch.
+	if p.pendingCount >= scrubGroupingLength || p.batch.IsUrgent && p.fillsBatch(p.pendingCount, len(p.pending), p.pendingBytes) {
+		return p.batchPendingPieces(ctx)
 	}
-	p.sendBatch(ctx)
+	return nil
+}
+
+func (p *pieceChecker) fillsBatch(pieceCount, packCount int, byteCount int64) bool {
+	if p.batch.IsUrgent && (packCount >= pieceCheckBatchPackCount || byteCount >= pieceCheckBatchBytes) {
+		return true
+	}
+	return pieceCount >= scrubBatchLength || byteCount >= scrubBatchBytes
+}
+
+func (p *pieceChecker) batchPendingPieces(ctx context.Context) error {
+	p.pendingCount, p.pendingBytes = 0, 0
+	defer clear(p.pending)
+	for _, pieces := range p.pending {
+		for part := range slices.Chunk(pieces, scrubBatchLength) {
+			if err := p.addToBatch(ctx, part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addToBatch adds pieces of one pack, and sends the batch if it is then full.
+func (p *pieceChecker) addToBatch(ctx context.Context, pieces []repository.Piece) error {
+	p.batch.Pieces, p.batchPackCount = append(p.batch.Pieces, pieces...), p.batchPackCount+1
+	for _, piece := range pieces {
+		p.batchBytes += piece.Length
+	}
+	if p.fillsBatch(len(p.batch.Pieces), p.batchPackCount, p.batchBytes) {
+		p.sendBatch(ctx)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.err
@@ -169,17 +227,28 @@ func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) err
 
 // waitForBatches returns when all added pieces are checked. Until the next addPiece, damages needs no lock.
 func (p *pieceChecker) waitForBatches(ctx context.Context) error {
-	if p.batch.IsUrgent && len(p.batch.Pieces) > 0 {
-		p.sendBatch(ctx) // The first batch is the coordinator's, so a small snapshot waits for no other node.
-	}
-	// The idle nodes share the last batch, which is the only one of a small cut. Each part has its whole timeout.
-	pieces, byteCount := p.batch.Pieces, p.batchBytes
-	for part := range slices.Chunk(pieces, len(pieces)/max(len(p.idleNodes), 1)+1) {
-		p.batch.Pieces, p.batchBytes = part, byteCount
-		p.sendBatch(ctx)
+	if p.batchPendingPieces(ctx) == nil {
+		p.sendLastBatch(ctx)
 	}
 	p.calls.Wait()
 	return p.err
+}
+
+// sendLastBatch divides the batch, which is the only one of a small cut, among the idle nodes. Each part has its whole timeout.
+func (p *pieceChecker) sendLastBatch(ctx context.Context) {
+	pieces, byteCount := p.batch.Pieces, p.batchBytes
+	partLength := len(pieces)/max(len(p.idleNodes), 1) + 1
+	if p.batch.IsUrgent {
+		partLength = len(pieces) // The first batch is the coordinator's, so a small snapshot waits for no other node.
+	}
+	for len(pieces) > 0 {
+		end := min(partLength, len(pieces))
+		for end < len(pieces) && pieces[end].Pack == pieces[end-1].Pack {
+			end++
+		}
+		p.batch.Pieces, p.batchBytes, pieces = pieces[:end], byteCount, pieces[end:]
+		p.sendBatch(ctx)
+	}
 }
 
 func computeBatchTimeout(pieceCount int, byteCount int64) time.Duration {
@@ -189,7 +258,7 @@ func computeBatchTimeout(pieceCount int, byteCount int64) time.Duration {
 func (p *pieceChecker) sendBatch(ctx context.Context) {
 	request, timeout, node := p.batch, computeBatchTimeout(len(p.batch.Pieces), p.batchBytes), <-p.idleNodes
 	byteCount := p.batchBytes
-	p.batch.Pieces, p.batchBytes = nil, 0
+	p.batch.Pieces, p.batchBytes, p.batchPackCount = nil, 0, 0
 	p.calls.Go(func() {
 		c := p.coordinator
 		nodeTimeout := timeout
@@ -197,13 +266,13 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 			nodeTimeout = pieceCheckNodeTimeout + time.Duration(byteCount/p.scrubBytesPerSecond)*time.Second
 		}
 		damages, err := c.callScrubbingNode(ctx, node, request, nodeTimeout)
-		if err == nil && node != c.member.id {
-			err = c.confirmDamages(ctx, request, damages, timeout)
-		}
 		if err == nil || node == c.member.id {
-			p.idleNodes <- node
+			defer func() { p.idleNodes <- node }()
 		} else {
 			damages, err = c.callScrubbingNode(ctx, c.member.id, request, timeout) // The node gets no further batch in this pass.
+		}
+		if err == nil {
+			err = c.confirmDamages(ctx, request, damages, timeout)
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -220,9 +289,24 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 	})
 }
 
-// confirmDamages replaces each damage that another node has reported with what the coordinator finds. That
+// confirmDamages replaces each damage that a node has reported with what the coordinator then finds. That
 // node may see an outdated copy of the repository, or have a fault of its own.
 func (c *coordinator) confirmDamages(ctx context.Context, request scrubRequest, damages []string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// The first read starts the periods of failure of all unreadable packs, so that the second waits for them together.
+	if err := c.rereadDamagedPieces(ctx, request, damages, false); err != nil || cmp.Or(damages...) == "" {
+		return err
+	}
+	if !request.IsUrgent {
+		if err := syncutil.Sleep(ctx, scrubConfirmationDelay); err != nil {
+			return err
+		}
+	}
+	return c.rereadDamagedPieces(ctx, request, damages, true)
+}
+
+func (c *coordinator) rereadDamagedPieces(ctx context.Context, request scrubRequest, damages []string, isConfirmation bool) error {
 	var indexes []int
 	var pieces []repository.Piece
 	for index, damage := range damages {
@@ -230,11 +314,8 @@ func (c *coordinator) confirmDamages(ctx context.Context, request scrubRequest, 
 			indexes, pieces = append(indexes, index), append(pieces, request.Pieces[index])
 		}
 	}
-	if len(pieces) == 0 {
-		return nil
-	}
 	request.Pieces = pieces
-	confirmed, err := c.callScrubbingNode(ctx, c.member.id, request, timeout)
+	confirmed, err := c.readPieces(ctx, request, isConfirmation)
 	if err != nil {
 		return err
 	}

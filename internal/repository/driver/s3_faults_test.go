@@ -38,6 +38,12 @@ func runFaultSuite(t *testing.T, server *s3test.Server) {
 		run(string(fault)+"InPut", []s3test.Rule{{Fault: fault, Pattern: "^PUT", MaxCount: 1}}, newRoundTripTest(1000))
 	}
 	run("ConflictInPut", []s3test.Rule{{Fault: s3test.Conflict, MaxCount: 1}}, newRoundTripTest(1000))
+	run("ConflictInCompletion", []s3test.Rule{{Fault: s3test.Conflict, Pattern: `^POST .*uploadId`, MaxCount: 1}}, func(t *testing.T, store driver.Driver) {
+		if err := driver.WriteObject(t.Context(), store, "object", generateBytes(multipartBytes)); err == nil || errors.Is(err, driver.ErrExists) {
+			t.Fatalf("error = %v, expected the conflict to end the upload", err)
+		}
+		newRoundTripTest(multipartBytes)(t, store)
+	})
 	run("LongSlowDown", []s3test.Rule{{Fault: s3test.SlowDown, MaxCount: 8}}, newRoundTripTest(1000))
 	for _, fault := range []s3test.Fault{s3test.Stall, s3test.TruncatedBody, s3test.StalledBody} {
 		run(string(fault)+"InGet", []s3test.Rule{{Fault: fault, Pattern: "^GET .*/object", MaxCount: 1}}, newRoundTripTest(1<<20))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
@@ -24,6 +25,11 @@ const (
 	retryTimeout = time.Minute
 	minBackoff   = 20 * time.Millisecond
 	maxBackoff   = time.Second
+	// A background request waits at least minBackgroundBackoff after an overload, and up to maxBackgroundBackoff more.
+	// After other errors it has backgroundTryCount tries.
+	minBackgroundBackoff = 250 * time.Millisecond
+	maxBackgroundBackoff = 4 * time.Second
+	backgroundTryCount   = 4
 	// A try that moves no byte for hedgeDelay is repeated in parallel, and after stallTimeout it is
 	// cancelled. Both double with each such event of a request, so that a slow server still gets through.
 	hedgeDelay   = time.Second
@@ -67,6 +73,28 @@ func WithTryLimit(ctx context.Context, tryCount int) context.Context {
 	return context.WithValue(ctx, tryLimitKey{}, tryCount)
 }
 
+type backgroundKey struct{}
+
+// WithBackgroundPriority returns a context whose S3 requests yield to all others while the server is overloaded.
+// They are repeated less often, and for longer.
+func WithBackgroundPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// planRetry returns the delay after tryCount tries that ended with the transient error err, and the limit of tries.
+func planRetry(ctx context.Context, tryCount int, err error) (delay time.Duration, tryLimit int) {
+	tryLimit, _ = ctx.Value(tryLimitKey{}).(int)
+	doublingCount := min(tryCount, maxTryCount) - 1
+	delay = rand.N(min(minBackoff<<doublingCount, maxBackoff))
+	switch {
+	case ctx.Value(backgroundKey{}) == nil:
+		return delay, cmp.Or(tryLimit, maxTryCount)
+	case IsObjectError(err):
+		return delay, backgroundTryCount
+	}
+	return minBackgroundBackoff + rand.N(min(2*minBackgroundBackoff<<doublingCount, maxBackgroundBackoff)), cmp.Or(tryLimit, math.MaxInt)
+}
+
 type stallTimeoutKey struct{}
 
 // WithStallTimeout returns a context in which a silent S3 request is not restarted before timeout.
@@ -81,22 +109,23 @@ func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrde
 	minStallTimeout, _ := ctx.Value(stallTimeoutKey{}).(time.Duration)
 	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: max(stallTimeout, minStallTimeout)}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
-	tryLimit, _ := ctx.Value(tryLimitKey{}).(int)
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for {
 		output, err = request.runTries(ctx)
-		switch {
-		case err == nil || ctx.Err() != nil:
+		if err == nil || ctx.Err() != nil {
 			return output, request.tryCount, err
+		}
+		delay, tryLimit := planRetry(ctx, request.tryCount, err)
+		switch {
 		case canReload && isCredentialError(err):
 			canReload = false
 			bucket.credentials.reloadProvider(ctx)
 		case !isTransient(err):
 			return output, request.tryCount, err
-		case request.tryCount >= cmp.Or(tryLimit, maxTryCount) || request.tryCount > 2 && time.Now().After(deadline):
+		case request.tryCount >= tryLimit || request.tryCount > 2 && time.Now().After(deadline):
 			return output, request.tryCount, fmt.Errorf("after %d tries: %w", request.tryCount, err)
 		}
 		select {
-		case <-time.After(rand.N(backoff)):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return output, request.tryCount, fmt.Errorf("%w after the error: %w", ctx.Err(), err)
 		}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
@@ -24,6 +25,10 @@ const (
 	// s3CleanupTimeout bounds the removal of the parts of an aborted upload.
 	s3CleanupTimeout = 15 * time.Second
 )
+
+// errUploadConflict ends a multipart upload. After such a conflict S3 requires a new upload with all parts, which
+// the writer no longer has, so its caller writes the object again.
+var errUploadConflict = errors.New("a concurrent request for the same name has ended the upload (ConditionalRequestConflict)")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -168,7 +173,9 @@ func (w *s3Writer) Commit() error {
 		w.uploadID = nil
 	}
 	// The object may be that of an earlier try, whose response was lost.
-	if code := getS3ErrorCode(err); tryCount > 1 && (code == "PreconditionFailed" || code == "NoSuchUpload") {
+	code := getS3ErrorCode(err)
+	mayBeStored := code == "PreconditionFailed" || code == "NoSuchUpload" || errors.Is(err, errUploadConflict)
+	if tryCount > 1 && mayBeStored {
 		if isOwn, err := w.isStored(); isOwn || err != nil {
 			return err
 		}
@@ -187,9 +194,13 @@ func (w *s3Writer) createObject() (tryCount int, err error) {
 		return tryCount, err
 	}
 	_, tryCount, err = runRequest(w.ctx, s, sequential, func(ctx context.Context) (*s3.CompleteMultipartUploadOutput, error) {
-		return s.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		output, err := s.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &s.bucketName, Key: s.getKey(w.name), IfNoneMatch: new("*"), UploadId: w.uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts},
 		})
+		if getS3ErrorCode(err) == "ConditionalRequestConflict" {
+			return nil, errUploadConflict
+		}
+		return output, err
 	})
 	return tryCount, err
 }

@@ -1,0 +1,160 @@
+# Design journal
+
+Each file records one decision: the problem, the options with their figures, and what failed. A file describes the code of its time;
+[docs/](../docs/) describes the present. [bugs/](bugs/) has one numbered file for each bug.
+
+## The barrier
+
+- [The barrier's messages, blame and retries](barrier-protocol.md)
+- [The barrier at 400 and 1,000 processes](barrier-scale.md)
+- [The barrier on a saturated CPU](barrier-under-saturation.md)
+- [The coordinator's own writes during a snapshot](coordinator-load.md)
+- [Overdue keys in a cut](expiry-in-cuts.md)
+
+## Continuous backup
+
+- [Continuous backup](continuous-backup.md)
+- [Incremental export](incremental-export.md)
+- [A change log with values](change-log.md)
+- [The speed of a full copy](first-copy.md)
+- [Backup on dense nodes](backup-on-dense-nodes.md)
+- [The catalog: commit, recovery and garbage collection](snapshot-catalog.md)
+- [Uploads that arrive after their attempt has failed](late-uploads.md)
+- [Who may delete an object](deciding-deletions.md)
+- [Review of continuous backup](backup-review.md)
+
+## The repository and auditing
+
+- [The snapshot format](repository-format.md)
+- [The repository drivers](repository-s3.md)
+- [Speed of writing and reading snapshots](repository-speed.md)
+- [The signed sequence and the metadata of recovery points](signed-sequence.md)
+- [Exports, period checks and restore drills](audit-exports.md)
+
+## Restore and shard recovery
+
+- [Restore](restore.md)
+- [Shard recovery](shard-recovery.md)
+- [Rebuilding and restoring dense nodes](dense-rebuild.md)
+- [Leads on repeated recoveries, copies and restores](recovery-leads.md)
+
+## Transactions
+
+- [A commit in one round](commit-protocol.md)
+- [Exclusive intents against escrow](escrow.md)
+- [Where a write waits for an intent](waiting-for-intents.md)
+- [Guarded debits on one connection](pipelined-debits.md)
+- [Pipelined increments across an expiry](increments-across-an-expiry.md)
+- [The age of a transaction id](retention-clock.md)
+- [Review of the commit protocol, the front end and shard recovery](transaction-review.md)
+
+## The cost of a write
+
+- [The write path's roofline](write-path-roofline.md)
+- [CPU per write at a moderate rate, and the latency of a replication round](cpu-per-write.md)
+- [The cost of applying a transfer](apply-cost.md)
+- [The CPU cost of a transfer](transaction-cpu-cost.md)
+- [Transfer latency against a plain SET](transaction-latency.md)
+- [Where a transfer waits on three nodes](transaction-throughput.md)
+- [Where a transfer's time over the floor went](latency-against-the-floor.md)
+- [Transfers on four dense nodes](dense-transfers.md)
+
+## Replication
+
+- [One deterministic core for all Raft groups](replication-core.md)
+- [Packets and wake-ups at a moderate rate](replication-rounds.md)
+- [The frame log](raft-log.md)
+- [The peer transport](transport.md)
+- [Keeping one replica's trouble in that replica](replica-isolation.md)
+- [Pacing the catch-up of returning followers](paced-catch-up.md)
+- [A leader whose own term was not durable](leader-with-an-unsynced-term.md)
+- [Review of replication and membership](replication-review.md)
+
+## Identity, membership and placement
+
+- [An address is not an identity](cluster-identity.md)
+- [One rule for outdated disks, and one for copies](disk-and-cluster-identity.md)
+- [Rolled-back disks, divergence and wiped nodes](disk-rollback.md)
+- [Which restarts must wait](rollback-witnesses.md)
+- [Membership: init, topology spread and bad disks](membership.md)
+- [The coordinator's term under a slow system group](coordinator-term.md)
+- [Placement: copysets, contiguity and rebuild parallelism](placement.md)
+- [What healthy means, and where bytes go](health-and-placement.md)
+- [Leaderships by load](leaders-by-load.md)
+
+## Overload and memory
+
+- [Refusing the excess of transfers](overload.md)
+- [The load controller](load-controller.md)
+- [Pacing background work](background-pacing.md)
+- [Peers that seem silent on a congested network](congested-peers.md)
+- [A budget for resends to one node](resend-budget.md)
+- [A flooded shard delays the node's other shards](shard-isolation.md)
+- [The memory budget](memory-budget.md)
+- [The margin of the memory budget](memory-margin.md)
+- [Keeping values of megabytes within the budget](large-values.md)
+
+## Storage
+
+- [The write-back table](write-back-table.md)
+- [Reads from disk](reads-from-disk.md)
+- [Expiry, SCAN and DBSIZE without a read in SET](expiry-and-scan.md)
+- [SCAN after deletions, and DBSIZE](scan-and-count-cost.md)
+- [Damaged and full disks](local-damage.md)
+- [A sync that succeeds and loses the data](false-sync.md)
+- [A node with a billion keys](growing-node.md)
+- [The whole job on a billion keys](billion-keys.md)
+- [Leads about panics, storage errors and upgrades](storage-leads.md)
+
+## Clients
+
+- [Compatibility with stock clients and Valkey](client-compatibility.md)
+- [Client connections: pipelining, ordering and memory](client-connections.md)
+- [The front end under pressure: order, admission, memory and logins](client-memory-and-order.md)
+- [A SCAN that is complete, and the cost of ranges](complete-scans.md)
+- [Stock clients after a frozen node](frozen-node-and-stock-clients.md)
+- [Three suspected faults of requests did not reproduce](request-leads.md)
+
+## Operation
+
+- [Security, the admin port and settings](security-and-admin.md)
+- [The console during an incident](console.md)
+- [Mistakes on the command line, and the log pipe](command-line-mistakes.md)
+- [Import formats](import-formats.md)
+- [Review of defaults and caveats](defaults-review.md)
+- [The demo on a busy laptop](demo-on-busy-machines.md)
+
+## Scale
+
+- [Scale on separate machines](scale-on-separate-machines.md)
+- [The payment load on 24 to 100 servers](payment-load-at-scale.md)
+- [400 servers did not carry 500,000 transfers a second](collapse-at-400-servers.md)
+- [Membership at 400 and 1,000 nodes on one machine](membership-at-scale.md)
+- [Why 1,000 local processes stopped starting](link-probe-storm.md)
+
+## Structure of the code
+
+
+## Tests and checkers
+
+- [The load generator](load-generator.md)
+- [The payment workload and its check](payment-workload.md)
+- [Checking snapshots at full load, without clocks](snapshot-checker.md)
+- [The real-process fault suite](fault-suite.md)
+- [Restore and the snapshot lifecycle in the simulator](simulated-restore.md)
+- [Fault checks repeated on real processes](real-cluster-checks.md)
+- [Independent promise check](promise-check.md)
+- [Checking the promises in combination](promise-check-combinations.md)
+- [The promise check of the 0.2 release](promise-check-of-0.2.md)
+- [Test reliability](test-reliability.md)
+
+## Releases and their figures
+
+- [Baseline](baseline.md)
+- [The figures that 0.1 published](figures-of-0.1.md)
+- [Final figures](final-figures.md)
+- [Figures of the release](release-figures.md)
+- [Release review: assumptions and design](release-review.md)
+- [The goals of 0.2, and what was measured](figures-of-0.2.md)
+- [The single runs of 373704a](runs-of-0.2.md)
+- [A review of the speed work before 0.2](review-of-0.2.md)

@@ -130,7 +130,7 @@ func TestNewCoordinatorDoesNotRestartTheRebuildDelay(t *testing.T) {
 	for ; m.elapsed <= 15*time.Minute; m.elapsed += 5 * time.Minute {
 		m.manager = NewManager(15 * time.Minute)
 		m.runUntilStable(t)
-		if count := len(m.Topology.ListNodeGroups(6)); (count == 0) != (m.elapsed == 15*time.Minute) {
+		if count := len(m.ListNodeGroups(6)); (count == 0) != (m.elapsed == 15*time.Minute) {
 			t.Fatalf("the node has %d replicas after %v, expected a rebuild after 15m", count, m.elapsed)
 		}
 	}
@@ -144,7 +144,7 @@ func TestNodeWithAFaultyDiskIsRebuilt(t *testing.T) {
 		m.planChanges(observed)
 		m.elapsed += 10 * time.Minute
 	}
-	if count := len(m.Topology.ListNodeGroups(6)); count != 0 || m.GetNode(6).CanLead() {
+	if count := len(m.ListNodeGroups(6)); count != 0 || m.GetNode(6).CanLead() {
 		t.Errorf("the faulty node is %+v with %d replicas, expected none", m.GetNode(6), count)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -51,7 +51,7 @@ func (c *coordinator) runChecksumRound(ctx context.Context) (ChecksumRound, erro
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(c.ctx, func() { cancel(cluster.ErrNotCoordinator) })()
+	defer context.AfterFunc(c.ctx, func() { cancel(system.ErrNotCoordinator) })()
 	for {
 		generation, status := c.runRoundAttempt(ctx)
 		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnChecksumRoundEnded(now, status) })

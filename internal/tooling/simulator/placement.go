@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	productionplacement "github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/cluster/reconcile"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -18,7 +21,7 @@ import (
 const replicaCount = 3
 
 // placement is the committed topology in the form that scenarios and checks use, and the operator's
-// requests to change it. The production cluster.Manager makes all other changes.
+// requests to change it. The production membership.Manager makes all other changes.
 type placement struct {
 	// groups starts with the system group, so a shard's index is its id.
 	groups []*groupPlacement
@@ -37,7 +40,7 @@ type groupPlacement struct {
 	isReached bool
 	// requestedLeader and requestedMove are zero once a coordinator has taken them.
 	requestedLeader base.NodeID
-	requestedMove   cluster.MoveRequest
+	requestedMove   membership.MoveRequest
 	// leaders holds the node that led each term.
 	leaders map[uint64]base.NodeID
 }
@@ -132,7 +135,7 @@ func (p *process) reconcilePlacement() {
 	p.node.savedTopology = p.topology
 	done := multiraft.CompleterFunc(func() {})
 	isRetryDue := false
-	for _, change := range cluster.PlanReplicaChanges(p.topology, p.node.id, p.ListReplicas(), slices.Sorted(maps.Keys(p.node.disk.groups))) {
+	for _, change := range reconcile.PlanReplicaChanges(p.topology, p.node.id, p.ListReplicas(), slices.Sorted(maps.Keys(p.node.disk.groups))) {
 		switch r := p.replicas[change.Group]; {
 		case r != nil && r.isChanging:
 			isRetryDue = true
@@ -155,7 +158,7 @@ func (p *process) reconcilePlacement() {
 	}
 	for _, status := range p.ListReplicas() {
 		if p.topology.HasGroup(status.Group) {
-			p.core.SetTarget(status.Group, cluster.BuildTarget(p.topology, status.Group, p.node.id))
+			p.core.SetTarget(status.Group, reconcile.BuildTarget(p.topology, status.Group, p.node.id))
 		}
 	}
 	if isRetryDue {
@@ -167,7 +170,7 @@ func (p *process) reconcilePlacement() {
 func (s *simulation) moveReplica(g *groupPlacement, index int) {
 	candidates := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isRetired || g.hasVoter(n.id) })
 	if len(candidates) > 0 {
-		g.requestedMove = cluster.MoveRequest{Shard: g.group.Shard(), From: g.target.Voters[index].Node(), To: candidates[s.random.IntN(len(candidates))].id}
+		g.requestedMove = membership.MoveRequest{Shard: g.group.Shard(), From: g.target.Voters[index].Node(), To: candidates[s.random.IntN(len(candidates))].id}
 	}
 }
 
@@ -178,16 +181,16 @@ func (s *simulation) setTarget(g *groupPlacement, voters []base.ReplicaID) {
 }
 
 // applyRequests takes the operator's requests. Like real ones, they are lost with the coordinator's term.
-func (s *simulation) applyRequests(editor *topology.Editor, observed cluster.Observations) {
+func (s *simulation) applyRequests(editor *topology.Editor, observed health.Observations) {
 	for _, g := range s.placement.generations[editor.Generation] {
 		id, move := g.group.Shard(), g.requestedMove
 		if shard := editor.GetShard(id); shard.HasTarget(move.From) && shard.FindReplica(move.To) == 0 && editor.GetNode(move.To).CanStore() {
-			cluster.StartMove(editor, move, observed.Leaderships[id].Node)
+			membership.StartMove(editor, move, observed.Leaderships[id].Node)
 		}
 		if editor.GetShard(id).HasTarget(g.requestedLeader) {
 			editor.UpdateShard(id, func(shard *topology.Shard) { shard.PreferredLeader, shard.IsPinned = g.requestedLeader, true })
 		}
-		g.requestedLeader, g.requestedMove = 0, cluster.MoveRequest{}
+		g.requestedLeader, g.requestedMove = 0, membership.MoveRequest{}
 	}
 }
 
@@ -201,7 +204,7 @@ func (s *simulation) retireNode(retired *node) {
 	s.addNode()
 }
 
-// manageMembership runs the production cluster.Manager for the term. It stands in for registrations,
+// manageMembership runs the production membership.Manager for the term. It stands in for registrations,
 // probes and reports by reading the nodes that the coordinator can reach, at random intervals.
 func (c *coordinator) manageMembership() {
 	p, s := c.process, c.process.simulation
@@ -209,9 +212,9 @@ func (c *coordinator) manageMembership() {
 		return
 	}
 	s.placement.managedTerms[c] = true
-	manager, reports := cluster.NewManager(s.placement.rebuildDelay), map[base.NodeID][]cluster.GroupReport{}
+	manager, reports := membership.NewManager(s.placement.rebuildDelay), map[base.NodeID][]health.GroupReport{}
 	for p.sleep(c.ctx, s.drawDuration(0, 300*time.Millisecond)) == nil {
-		_ = c.commit(cluster.Update{}, func(editor *topology.Editor) error {
+		_ = c.commit(system.Update{}, func(editor *topology.Editor) error {
 			for int(editor.LastNodeID) < len(s.nodes) {
 				editor.AddNode(topology.Endpoint{})
 			}
@@ -225,10 +228,10 @@ func (c *coordinator) manageMembership() {
 					}
 				})
 				if !isDown && !n.process.isFrozen && s.network.getLink(n.id, p.node.id).lossPercent < 100 {
-					reports[n.id] = cluster.ListGroupReports(n.process.topology, n.process.ListReplicas())
+					reports[n.id] = health.ListGroupReports(n.process.topology, n.process.ListReplicas())
 				}
 			}
-			observed := cluster.NewObservations(editor.Topology, p.node.id, p.GetWallTime())
+			observed := health.NewObservations(editor.Topology, p.node.id, p.GetWallTime())
 			for _, entry := range editor.Nodes {
 				observed.AddLeaderships(editor.Topology, entry.ID, reports[entry.ID])
 			}

@@ -81,10 +81,10 @@ func WithBackgroundPriority(ctx context.Context) context.Context {
 	return context.WithValue(ctx, backgroundKey{}, true)
 }
 
-// planRetry returns the delay after tryCount tries that ended with the transient error err, and the limit of tries.
-func planRetry(ctx context.Context, tryCount int, err error) (delay time.Duration, tryLimit int) {
+// planRetry returns the delay after the transient error err, which retryCount delays have preceded, and the limit of tries.
+func planRetry(ctx context.Context, retryCount int, err error) (delay time.Duration, tryLimit int) {
 	tryLimit, _ = ctx.Value(tryLimitKey{}).(int)
-	doublingCount := min(tryCount, maxTryCount) - 1
+	doublingCount := min(retryCount, maxTryCount)
 	delay = rand.N(min(minBackoff<<doublingCount, maxBackoff))
 	switch {
 	case ctx.Value(backgroundKey{}) == nil:
@@ -109,12 +109,12 @@ func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrde
 	minStallTimeout, _ := ctx.Value(stallTimeoutKey{}).(time.Duration)
 	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: max(stallTimeout, minStallTimeout)}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
-	for {
+	for retryCount := 0; ; retryCount++ {
 		output, err = request.runTries(ctx)
 		if err == nil || ctx.Err() != nil {
 			return output, request.tryCount, err
 		}
-		delay, tryLimit := planRetry(ctx, request.tryCount, err)
+		delay, tryLimit := planRetry(ctx, retryCount, err)
 		switch {
 		case canReload && isCredentialError(err):
 			canReload = false

@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no leader. Find them with stillpoint shard list, and restart their replicas."
+      - alert: StillpointPartialTransactions
+        expr: max by (job) (stillpoint_cluster_partial_transactions) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Transactions are partial, so no cut is COMPLETE. Read stillpoint shard recover --last-report."
       - alert: StillpointShardsUnderReplicated
         expr: max by (job) (stillpoint_cluster_shards{state="under_replicated"}) > 0
         for: 10m

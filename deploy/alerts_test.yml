@@ -51,6 +51,17 @@ tests:
               summary: "3 shards have no leader. Find them with stillpoint shard list, and restart their replicas."
   - interval: 1m
     input_series:
+      - {series: 'stillpoint_cluster_partial_transactions{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointPartialTransactions, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointPartialTransactions
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "Transactions are partial, so no cut is COMPLETE. Read stillpoint shard recover --last-report."
+  - interval: 1m
+    input_series:
       - {series: 'stillpoint_cluster_shards{job="stillpoint",instance="db1",state="under_replicated"}', values: 0x19 3x20}
     alert_rule_test:
       - {alertname: StillpointShardsUnderReplicated, eval_time: 15m, exp_alerts: []}

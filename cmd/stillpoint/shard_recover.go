@@ -22,10 +22,12 @@ import (
 
 func init() { registerCommand("shard", newShardRecoverCommand) }
 
+const refusalAdvice = "restore a COMPLETE cut, or run `stillpoint shard recover --accept-partial` and repair them"
+
 type recoverOptions struct {
 	recovery.Options
-	isConfirmed, isDryRun, showsLastReport, confirmsRepair bool
-	stoppedNodes                                           []uint
+	isConfirmed, isDryRun, showsLastReport, acceptsPartial, confirmsRepair bool
+	stoppedNodes                                                           []uint
 }
 
 func newShardRecoverCommand() *cobra.Command {
@@ -39,19 +41,24 @@ surviving replica, or from the repository if that is newer. No other shard is ro
 The absent nodes of those shards are excluded for good, and writes that only they have are lost.
 If they can return, start them instead. The command shows its plan first, and changes nothing
 without a confirmation. It completes the transactions of which other shards have a part. It reports
-from when each shard may lack writes, and each transaction that it could not complete.`,
+from when each shard may lack writes, and each transaction that it could not complete.
+
+If a transaction stays partial, the exit status is 1, and the recovered shards refuse clients until you
+restore a COMPLETE cut or give --accept-partial. Cuts are then PARTIAL until --confirm-repair.`,
 		Example: "  stillpoint shard recover --admin 127.0.0.1:7002 --dry-run\n  stillpoint shard recover --admin 127.0.0.1:7002 --yes --json > report.json",
 	}
 	connection, flags := addAdminFlags(command), command.Flags()
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the plan")
 	flags.BoolVar(&options.showsLastReport, "last-report", false, "only print the report of the last recovery")
-	flags.BoolVar(&options.confirmsRepair, "confirm-repair", false, "only declare the reported partial transactions repaired, so that later cuts are not marked")
+	flags.BoolVar(&options.confirmsRepair, "confirm-repair", false, "only declare the reported partial transactions repaired, so that later cuts are COMPLETE")
+	flags.BoolVar(&options.acceptsPartial, "accept-partial", false, "let the recovered shards serve even if transactions stay partial")
 	flags.UintSliceVar(&options.stoppedNodes, "stopped-nodes", nil, "`ids` of lost nodes that do not answer, and that you know to be stopped; needed to re-form the system group")
 	flags.BoolVar(&options.IgnoresRepository, "ignore-repository", false, "use only the surviving replicas")
 	flags.StringVar(&options.SourceCluster, "source-cluster", "", "use the cuts of the series with this `ID`, if the command cannot tell the cluster's own from a copy's")
 	command.MarkFlagsMutuallyExclusive("ignore-repository", "source-cluster")
 	command.MarkFlagsMutuallyExclusive("yes", "dry-run", "last-report", "confirm-repair")
+	command.MarkFlagsMutuallyExclusive("accept-partial", "dry-run", "last-report", "confirm-repair")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.newClient()
 		if err != nil {
@@ -64,14 +71,22 @@ from when each shard may lack writes, and each transaction that it could not com
 				return err
 			}
 			return printResult(command, result, func(output io.Writer) {
-				_, _ = fmt.Fprintln(output, "Later snapshots and recovery points are not marked as having partial transactions.")
+				_, _ = fmt.Fprintln(output, "Later snapshots and recovery points are COMPLETE.")
 			})
 		}
 		report, err := runRecovery(command, client, options)
+		if err == nil && options.acceptsPartial {
+			_, err = recovery.AcceptPartialRoute.Call(command.Context(), client, admin.Empty{})
+			report.RefusingShards = nil
+		}
 		if err != nil {
 			return err
 		}
-		return printResult(command, report, func(output io.Writer) { printRecovery(output, report) })
+		err = printResult(command, report, func(output io.Writer) { printRecovery(output, report) })
+		if isQuery := options.isDryRun || options.showsLastReport; err == nil && !isQuery && len(report.RefusingShards) > 0 {
+			err = fmt.Errorf("transactions are partial, so %d shards refuse clients; %s", len(report.RefusingShards), refusalAdvice)
+		}
+		return err
 	}
 	return command
 }
@@ -82,8 +97,13 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 		return recovery.ReportRoute.Call(ctx, client, admin.Empty{})
 	}
 	plan, err := recovery.PlanRoute.Call(ctx, client, options.Options)
-	if err != nil || options.isDryRun || len(plan.Shards) == 0 {
+	switch {
+	case err != nil || options.isDryRun:
 		return plan, err
+	case len(plan.Shards) == 0 && plan.HasPartialTransactions:
+		return recovery.ReportRoute.Call(ctx, client, admin.Empty{})
+	case len(plan.Shards) == 0:
+		return plan, nil
 	}
 	table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
 	printRecoveredShards(table, plan)
@@ -203,7 +223,9 @@ func printSuspects(output io.Writer, suspects []recovery.Suspect) {
 }
 
 func printRecovery(output io.Writer, report recovery.Report) {
-	if !report.CopyStartTime.IsZero() {
+	if report.IsLate {
+		_, _ = fmt.Fprintf(output, "The transaction checksum was not zero at %s, as after a start from volume snapshots of different instants.\n", report.CopyStartTime.Format(time.RFC3339))
+	} else if !report.CopyStartTime.IsZero() {
 		_, _ = fmt.Fprintf(output, "Shards started from copies of their disks at %s.\n", report.CopyStartTime.Format(time.RFC3339))
 	}
 	switch {
@@ -222,8 +244,11 @@ func printRecovery(output io.Writer, report recovery.Report) {
 		printSuspects(output, report.EarlierTransactions)
 	}
 	if report.IsReplaced {
-		_, _ = fmt.Fprintln(output, "\nA restore has replaced the data of this report. If the restored cut is marked as having partial transactions, use the last report from before that cut.")
-	} else if report.IsFinal && report.NeedsRepair() {
+		_, _ = fmt.Fprintln(output, "\nA restore has replaced the data of this report. If the restored cut is PARTIAL, use the last report from before that cut.")
+	}
+	if len(report.RefusingShards) > 0 {
+		_, _ = fmt.Fprintf(output, "\nShards %v refuse clients, because transactions are partial; %s.\n", report.RefusingShards, refusalAdvice)
+	} else if report.IsFinal && report.HasPartialTransactions {
 		_, _ = fmt.Fprintln(output, "\nRepair the partial transactions, and then run `stillpoint shard recover --confirm-repair`.")
 	}
 	if !report.StartTime.IsZero() || !report.CopyStartTime.IsZero() {
@@ -241,7 +266,7 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	if report.Shards[0].ID == topology.SystemShard {
 		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes, and backup may continue in a new series; see `stillpoint status`.")
 	}
-	if report.IsFinal {
+	if report.IsFinal && len(report.RefusingShards) == 0 {
 		_, _ = fmt.Fprintln(output, "\nThe shards serve again. Each has one replica until `stillpoint status --check` passes.")
 	}
 }

@@ -87,6 +87,10 @@ func describeHealth(status health.Status) string {
 	switch {
 	case status.UnavailableShardCount > 0:
 		return fmt.Sprintf("%d shards are unavailable", status.UnavailableShardCount)
+	case status.RefusingShardCount > 0:
+		return fmt.Sprintf("transactions are partial, so %d shards refuse clients; %s", status.RefusingShardCount, refusalAdvice)
+	case status.HasPartialTransactions:
+		return "transactions are partial, so cuts are PARTIAL; see `stillpoint shard recover --last-report`"
 	case len(status.DeadLinks) > 0:
 		return fmt.Sprintf("the node pairs %v cannot reach each other", status.DeadLinks)
 	case status.UnderReplicatedShardCount > 0:

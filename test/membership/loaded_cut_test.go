@@ -13,7 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-func TestFallbackToBeforeACutThatAnOlderRecoveryLoadedIsMarked(t *testing.T) {
+func TestFallbackToBeforeACutThatAnOlderRecoveryLoadedIsPartial(t *testing.T) {
 	t.Parallel()
 	r := startForRepeatedLoss(t)
 	pattern := filepath.Join(r.Repository, "data", "*", "n5-*")
@@ -36,7 +36,7 @@ func TestFallbackToBeforeACutThatAnOlderRecoveryLoadedIsMarked(t *testing.T) {
 	requireFailure(t, err, 1, "damaged")
 	r.restartFromCopies()
 	killNodes(r.Cluster, 5)
-	r.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", series)
+	r.MustRunAdmin("shard", "recover", "--yes", "--accept-partial", "--source-cluster", series)
 	if checkAtomicity(t, r.Cluster, r.lostTags...) == nil {
 		t.Fatal("the transaction is whole or absent, expected the shards of node 5 to fall back to the first snapshot")
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/backup/recovery"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -106,21 +109,66 @@ func TestRecoveryPlansAgainIfAReplicaCannotBeSearched(t *testing.T) {
 	c.MustRunAdmin("shard", "recover", "--dry-run")
 }
 
-func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.T) {
+// recoverWithPartialTransaction returns the keys of a transaction that is too large for a redo, once the shard of lost refuses clients.
+func recoverWithPartialTransaction(t *testing.T, c *clustertest.Cluster) (healthy, lost string) {
+	healthy, lost = findHashTag(c, 1), findHashTag(c, 3)
+	setAtomically(t, c, strings.Repeat("x", 1<<20), healthy, lost)
+	killNodes(c, 3)
+	output, err := c.RunAdmin(t.Context(), "shard", "recover", "--yes", "--json")
+	requireFailure(t, err, 1, "--accept-partial")
+	if report := clustertest.DecodeJSON[recovery.Report](t, output); len(report.Transactions) != 1 || len(report.CompletedIDs) > 0 || len(report.RefusingShards) != len(report.Shards) {
+		t.Fatalf("report = %+v, expected only the transaction that is too large for a redo, and refusing shards", report)
+	}
+	client := c.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 1 })
+	for _, command := range [][]any{{"GET", lost}, {"SET", lost, 1}, {"TXN", healthy + "2", "SET", lost, 1}, {"TXN", healthy, "GET", healthy, "GET", lost}, {"TXN", lost, "SET", lost, 1}} {
+		testkit.WaitUntil(t, fmt.Sprint("the refusal of ", command), func() bool {
+			client.ReloadState(t.Context())
+			err := client.Do(t.Context(), command...).Err()
+			if err == nil || errors.Is(err, redis.Nil) {
+				t.Fatalf("%v succeeded on a shard with a partial transaction", command)
+			}
+			return strings.HasPrefix(err.Error(), "TRYAGAIN")
+		})
+	}
+	c.Must(checkAtomicity(t, c, healthy))
+	return healthy, lost
+}
+
+func TestCutsArePartialFromTheAcceptanceOfAPartialTransactionUntilItsRepair(t *testing.T) {
 	t.Parallel()
 	c := startUnreplicatedCluster(t)
-	client, lost, healthy := c.NewClient(), findHashTag(c, 3), findHashTag(c, 1)
-	clustertest.WaitUntil(t, func() error {
-		return client.Do(t.Context(), "TXN", healthy, "SET", lost, strings.Repeat("x", 1<<20), "SET", healthy, 1).Err()
-	})
-	killNodes(c, 3)
-	if report := mustRecover(t, c); len(report.Transactions) != 1 || len(report.CompletedIDs) > 0 {
-		t.Fatalf("report = %+v, expected only the transaction that is too large for a redo", report)
-	}
+	_, lost := recoverWithPartialTransaction(t, c)
+	_, err := c.RunAdmin(t.Context(), "shard", "recover", "--confirm-repair")
+	requireFailure(t, err, 1, "--accept-partial")
+	c.MustRunAdmin("shard", "recover", "--accept-partial")
+	setAtomically(t, c, "repaired", lost)
+	_, err = c.RunAdmin(t.Context(), "status", "--check")
+	requireFailure(t, err, 1, "cuts are PARTIAL")
 	c.MustRunAdmin("restore", expectCut(t, c, true), "--replace", "--allow-partial")
 	expectCut(t, c, true)
+	c.SetFaultPoints(c.FindNode(1), fault.Point{Name: "recovery.share_added", Action: fault.ActionFail, TriggerLimit: 20})
 	c.MustRunAdmin("shard", "recover", "--confirm-repair")
+	if expectCut(t, c, false); getStatus(t, c).HasPartialTransactions {
+		t.Error("the status has partial transactions after their repair")
+	}
+}
+
+func TestRestoreOfACompleteCutEndsTheRefusalOfRecoveredShards(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	completeID := expectCut(t, c, false)
+	healthy, lost := recoverWithPartialTransaction(t, c)
+	partialID := expectCut(t, c, true)
+	for _, test := range [][2]string{{"latest", completeID}, {"latest", partialID}, {partialID, "--allow-partial"}} {
+		_, err := c.RunAdmin(t.Context(), "restore", test[0], "--replace")
+		requireFailure(t, err, 1, test[1])
+	}
+	safetyID := clustertest.DecodeJSON[restore.Operation](t, c.MustRunAdmin("restore", completeID, "--replace", "--json")).SafetySnapshotID
+	c.Must(checkAtomicity(t, c, healthy, lost))
 	expectCut(t, c, false)
+	if output, err := c.RunOnRepository(t.Context(), "snapshot", "window"); safetyID == "" || !strings.Contains(string(output), safetyID) {
+		t.Errorf("window = %q with error %v, expected the PARTIAL safety snapshot %q", output, err, safetyID)
+	}
 }
 
 // waitForReport returns once shards have been re-formed, or listed for a redo.
@@ -188,14 +236,4 @@ func checkAtomicity(t *testing.T, c *clustertest.Cluster, keys ...string) error 
 		return fmt.Errorf("only %v of the transaction's keys %v exist", existingKeys, keys)
 	}
 	return nil
-}
-
-func TestKnownIssueRecoveryLeavesALargeTransactionPartial(t *testing.T) {
-	t.Parallel()
-	c := startUnreplicatedCluster(t)
-	keys := []string{findHashTag(c, 1), findHashTag(c, 3)}
-	setAtomically(t, c, strings.Repeat("x", 1<<20), keys...)
-	killNodes(c, 3)
-	mustRecover(t, c)
-	testkit.ExpectFailure(t, checkAtomicity(t, c, keys...))
 }

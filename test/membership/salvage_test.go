@@ -1,14 +1,12 @@
 package membership
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -58,16 +56,20 @@ func TestShardsThatAwaitTheirRedoAreStaleInASalvageCopy(t *testing.T) {
 	c.Must(<-recovered)
 }
 
-func TestKnownIssueSalvageCopyHasPartialTransactions(t *testing.T) {
+func TestSalvageCopyWithHalfATransactionIsPartial(t *testing.T) {
 	t.Parallel()
 	c := startUnreplicatedCluster(t)
 	healthy, lost := findHashTag(c, 1), findHashTag(c, 3)
 	setAtomically(t, c, "1", healthy, lost)
 	killNodes(c, 3)
-	dump, _ := dumpSalvageCopy(t, c)
-	var violation error
-	if strings.Contains(dump, healthy) != strings.Contains(dump, lost) {
-		violation = errors.New("the salvage copy has one of the transaction's two keys")
+	dump, salvage := dumpSalvageCopy(t, c)
+	if !strings.Contains(dump, healthy) || strings.Contains(dump, lost) {
+		t.Fatalf("dump = %q, expected only the key %s", dump, healthy)
 	}
-	testkit.ExpectFailure(t, violation)
+	_, err := c.Run(t.Context(), "snapshot", "dump", "latest", "--repository", salvage.Repository)
+	requireFailure(t, err, 1, "--allow-partial")
+	_, err = c.RunAdmin(t.Context(), "restore", "latest", "--replace", "--repository", salvage.Repository)
+	requireFailure(t, err, 1, "--allow-partial")
+	c.MustRunAdmin("restore", "latest", "--replace", "--repository", salvage.Repository, "--allow-partial")
+	expectCut(t, c, true)
 }

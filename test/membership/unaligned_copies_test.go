@@ -105,10 +105,25 @@ func TestKnownIssueCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
 	testkit.ExpectFailure(t, u.NewClient().Exists(t.Context(), u.keys[1]).Err())
 }
 
-func TestKnownIssueVolumeSnapshotsWithoutALaterRecordHavePartialTransactions(t *testing.T) {
+// These look like a power loss, so only the checksum shows them.
+func TestVolumeSnapshotsWithoutALaterRecordGetOneRedo(t *testing.T) {
 	t.Parallel()
-	u := createUnalignedCopies(t, "1")
-	u.deleteRecords()
-	u.startFromCopies(true)
-	testkit.ExpectFailure(t, checkAtomicity(t, u.Cluster, u.keys...))
+	for name, value := range map[string]string{"completed": "1", "too large": strings.Repeat("x", 1<<20)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u, isPartial := createUnalignedCopies(t, value), value != "1"
+			u.deleteRecords()
+			u.startFromCopies(true)
+			waitForReport(t, u.Cluster)
+			testkit.WaitUntil(t, "the end of the redo", func() bool { return mustReadLastReport(t, u.Cluster).IsFinal })
+			report := mustReadLastReport(t, u.Cluster)
+			if err := checkAtomicity(t, u.Cluster, u.keys...); (err != nil) != isPartial || !report.IsLate || (len(report.Transactions) == 1) != isPartial {
+				t.Errorf("atomicity error = %v and report = %+v, expected a late redo, and a partial transaction: %t", err, report, isPartial)
+			}
+			expectCut(t, u.Cluster, isPartial)
+			if last := mustReadLastReport(t, u.Cluster); !last.CopyStartTime.Equal(report.CopyStartTime) {
+				t.Errorf("a redo started at %v, expected none after that at %v", last.CopyStartTime, report.CopyStartTime)
+			}
+		})
+	}
 }

@@ -41,21 +41,31 @@ type Report struct {
 	EarlierUnlistedUntil time.Time `json:"earlier_unlisted_until,omitzero"`
 	// RepairTime is when the operator last confirmed a repair, possibly that of an earlier report.
 	RepairTime time.Time `json:"repair_time,omitzero"`
-	// UnlistedRepairTime is the last RepairTime of findings that the report does not list.
-	UnlistedRepairTime time.Time `json:"unlisted_repair_time,omitzero"`
 	// EarlierCutTimes has the time of the cut from which an earlier recovery has last loaded each shard.
 	EarlierCutTimes map[base.ShardID]time.Time `json:"earlier_cut_times,omitempty"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
 	OmittedIDCount int             `json:"omitted_id_count,omitempty"`
 	// UncertainKeys have values that depend on an order of writes, or of a write and an expiry, that no surviving shard has recorded.
-	UncertainKeys []TransactionID `json:"uncertain_keys,omitempty"`
-	// IsFinal is set once every shard serves and Transactions has been checked against their states.
+	UncertainKeys   []TransactionID `json:"uncertain_keys,omitempty"`
+	OmittedKeyCount int             `json:"omitted_key_count,omitempty"`
+	// IsFinal is set once Transactions has been checked against the states of the shards, and against the checksum.
 	IsFinal bool `json:"is_final"`
-	// IsReplaced is set in the response of ReportRoute if a restore has replaced the data that the report describes.
-	IsReplaced bool `json:"is_replaced,omitempty"`
 	// HasRedo is set once the redo of the shards has started.
 	HasRedo bool `json:"has_redo,omitempty"`
+	// IsLate is set if a nonzero checksum has started the redo, at CopyStartTime, on shards that were serving.
+	IsLate bool `json:"is_late,omitempty"`
+	// IsCounted is set if the checksum counts every transaction that the shards may have lost.
+	IsCounted bool `json:"is_counted,omitempty"`
+
+	// The next fields describe the cluster at the time of a response, and are not stored.
+
+	// IsReplaced is set if a restore has replaced the data that the report describes.
+	IsReplaced bool `json:"is_replaced,omitempty"`
+	// HasPartialTransactions is set while cuts are PARTIAL.
+	HasPartialTransactions bool `json:"has_partial_transactions,omitempty"`
+	// RefusingShards serve no client until a restore or AcceptPartialRoute.
+	RefusingShards []base.ShardID `json:"refusing_shards,omitempty"`
 
 	// cutPositions is that of searchRequest.
 	cutPositions map[base.ShardID]reform.LogPosition
@@ -116,7 +126,11 @@ var (
 	StartRoute = admin.Route[Request, Report]{Method: http.MethodPost, Path: "/v1/recovery/start", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true}
 	// ReportRoute returns the report of the last recovery.
 	ReportRoute = admin.Route[admin.Empty, Report]{Method: http.MethodGet, Path: "/v1/recovery/report", Role: auth.RoleAdmin, RunsOnCoordinator: true}
-	// ConfirmRepairRoute ends the marking of cuts as possibly having partial transactions.
+	// AcceptPartialRoute lets recovered shards serve although transactions are partial.
+	AcceptPartialRoute = admin.Route[admin.Empty, admin.Empty]{
+		Method: http.MethodPost, Path: "/v1/recovery/accept-partial", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	}
+	// ConfirmRepairRoute makes the transaction checksum zero, so that later cuts are COMPLETE.
 	ConfirmRepairRoute = admin.Route[admin.Empty, admin.Empty]{
 		Method: http.MethodPost, Path: "/v1/recovery/confirm-repair", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
 	}

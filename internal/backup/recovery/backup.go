@@ -52,7 +52,7 @@ func (s *Service) readBackup(planContext context.Context, current *topology.Topo
 func describeCut(manifest repository.Manifest, shards []repository.Shard) reform.Backup {
 	hash, _ := manifest.GetLink().Hash.MarshalText()
 	backup := reform.Backup{ID: manifest.ID + sourceSeparator + string(hash), CutTime: manifest.CutStartTime, Positions: map[base.ShardID]reform.LogPosition{}, PrecedesEvidence: manifest.Kind == ""}
-	backup.MayHavePartialTransactions = manifest.MayHavePartialTransactions
+	backup.IsPartial = manifest.IsPartial()
 	for _, shard := range shards {
 		backup.Positions[shard.ID] = reform.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
 		backup.LastNodeID = max(backup.LastNodeID, shard.Node)

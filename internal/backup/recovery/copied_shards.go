@@ -237,7 +237,7 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 	if err := s.Restores.RemoveUnknownFences(coordinator); err != nil {
 		return 0, err
 	}
-	if err := s.scheduleRedo(ctx, coordinator, current, report, copied, startMillis); err != nil {
+	if err := s.scheduleRedo(coordinator, current, report, copied, startMillis); err != nil {
 		return 0, err
 	}
 	scheduled := coordinator.GetTopology()
@@ -247,33 +247,41 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 	return scheduled.Version, nil
 }
 
-// scheduleRedo adds shards of current to the pending redo. It keeps previous, the last report, while that is still needed.
-func (s *Service) scheduleRedo(ctx context.Context, coordinator *cluster.Coordinator, current *topology.Topology, previous Report, shards []base.ShardID, startMillis int64) error {
+// scheduleRedo adds shards of current to the pending redo.
+func (s *Service) scheduleRedo(coordinator *cluster.Coordinator, current *topology.Topology, previous Report, shards []base.ShardID, startMillis int64) error {
 	if generation := coordinator.GetTopology().Generation; generation != current.Generation {
 		return fmt.Errorf("a restore has replaced generation %d by %d", current.Generation, generation)
 	}
-	finished, _, err := s.selectFindings(ctx, coordinator, current, previous)
+	report, update, err := planRedoOfCopies(coordinator, previous, shards, startMillis)
 	if err != nil {
 		return err
 	}
-	pending, report := coordinator.GetTopology().GetPendingRedo(), Report{Generation: current.Generation, Transactions: []Suspect{}}
-	if previous.Generation == current.Generation && (len(pending.Shards) > 0 || previous.isPending() || current.MayHavePartialTransactions()) {
+	defer s.changes.Notify()
+	s.Logger.Warn("shards have started from copies of all their disks, and serve once their transactions are checked; see `stillpoint shard recover --last-report`", "shard_count", len(shards))
+	return storeReport(coordinator, report, update)
+}
+
+// planRedoOfCopies returns the update that adds shards to the pending redo. The report extends previous while that is still needed.
+func planRedoOfCopies(coordinator *cluster.Coordinator, previous Report, shards []base.ShardID, startMillis int64) (Report, system.Update, error) {
+	current := coordinator.GetTopology()
+	finished, _, err := selectFindings(coordinator, previous)
+	pending, report := current.GetPendingRedo(), Report{Generation: current.Generation, Transactions: []Suspect{}, IsCounted: true}
+	isUnfinished := isRedoUnchecked(current) || previous.isPending()
+	if previous.Generation == current.Generation && (isUnfinished || current.HasPartialTransactions()) {
 		report = previous
-		report.addUnlistedRepair(time.UnixMilli(startMillis).Before)
 	} else {
 		report.EarlierCutTimes = previous.listCutTimes(current.Generation)
-		report.addUnrepaired(finished, current.MayHavePartialTransactions(), time.UnixMilli(startMillis).Before)
+		report.addUnrepaired(finished, current.HasPartialTransactions(), time.UnixMilli(startMillis).Before)
 	}
 	if len(pending.Shards) > 0 {
 		startMillis = min(startMillis, pending.StartMillis)
 	}
-	report.CopyStartTime = fault.Now()
+	report.CopyStartTime, report.IsLate = fault.Now(), false
+	report.IsCounted = report.IsCounted && countsLossFrom(current, startMillis)
 	next := topology.PendingRedo{
 		Generation: current.Generation, Epoch: max(pending.Epoch+1, uint64(report.CopyStartTime.UnixMilli())), StartMillis: startMillis, Shards: append(pending.Shards, shards...),
 	}
-	defer s.changes.Notify()
-	s.Logger.Warn("shards have started from copies of all their disks, and serve once their transactions are checked; see `stillpoint shard recover --last-report`", "shard_count", len(shards))
-	return storeReport(coordinator, report, system.Update{Puts: []system.Put{{Key: topology.PendingRedoKey, Value: next.Encode()}}})
+	return report, system.Update{Puts: []system.Put{{Key: topology.PendingRedoKey, Value: next.Encode()}}}, err
 }
 
 // listUnrecorded must follow the redo. It stores the transactions that a shard has applied without their write sets, and that

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -80,4 +81,17 @@ func (m *CopyMarker) clear() error {
 // IsRedoPending reports whether group must stay silent, because it may lack parts of transactions.
 func (m *CopyMarker) IsRedoPending(group base.GroupID) bool {
 	return m.IsSet() || m.getTopology().IsRedoPending(group)
+}
+
+// CheckClientAccess is kv.Config.CheckClientAccess. After its redo, a shard that refuses clients still decides
+// transactions and takes part in cuts.
+func (m *CopyMarker) CheckClientAccess(group base.GroupID) error {
+	isSet := m.IsSet() // It is cleared after the topology has changed.
+	switch current := m.getTopology(); {
+	case isSet || current.IsRedoPending(group) || current.IsUnchecked(group):
+		return kv.ErrRedoPending
+	case current.IsRefusing(group):
+		return kv.ErrPartialTransactions
+	}
+	return nil
 }

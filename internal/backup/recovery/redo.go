@@ -33,6 +33,8 @@ type redoRun struct {
 	leaders map[base.ShardID]base.NodeID
 	// hasAllEvidence is that of redoPlan.
 	hasAllEvidence bool
+	// isLate is that of the Report.
+	isLate bool
 	// listed has the suspects of the report.
 	listed []Suspect
 	// watermarks loses the entries that findAttempts cannot use.
@@ -228,6 +230,9 @@ func (r *redoRun) planRedo(ctx context.Context) (plan redoPlan, err error) {
 	for _, shard := range r.Shards {
 		plan.isPending[shard] = true
 	}
+	if r.isLate {
+		attempts = r.selectLostAttempts(attempts, &plan)
+	}
 	if err := plan.addAttempts(attempts); err != nil {
 		return plan, err
 	}
@@ -259,11 +264,17 @@ func (r *redoRun) readStates(ctx context.Context, attempts []*redoAttempt) error
 			}
 		}
 	}
+	describeAttempt := func(attempt *redoAttempt) loggedAttempt {
+		if r.isLate {
+			return attempt.loggedAttempt
+		}
+		return loggedAttempt{Key: attempt.Key, ID: attempt.ID}
+	}
 	return r.visitShards(ctx, slices.Sorted(maps.Keys(attemptsByShard)), func(ctx context.Context, shard base.ShardID) error {
-		for _, page := range splitIntoPages(attemptsByShard[shard], func(attempt *redoAttempt) int { return len(attempt.ID) }) {
+		for _, page := range splitIntoPages(attemptsByShard[shard], func(attempt *redoAttempt) int { return len(attempt.ID) + len(describeAttempt(attempt).WriteSet) }) {
 			request := redoRequest{Operation: operationReadStates}
 			for _, attempt := range page {
-				request.Attempts = append(request.Attempts, loggedAttempt{Key: attempt.Key, ID: attempt.ID})
+				request.Attempts = append(request.Attempts, describeAttempt(attempt))
 			}
 			response, err := r.callLeader(ctx, shard, request)
 			if err != nil {

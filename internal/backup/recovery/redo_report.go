@@ -2,12 +2,15 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -53,7 +56,8 @@ func (r *Report) addFindings(findings redoFindings) {
 	r.CompletedIDs, omittedIDCount = compactNames(completedIDs)
 	r.OmittedIDCount = max(r.OmittedIDCount, omittedIDCount)
 	r.UncertainKeys, omittedKeyCount = compactNames(slices.Concat(r.UncertainKeys, findings.uncertainKeys))
-	if findings.isTruncated || omittedKeyCount > 0 {
+	r.OmittedKeyCount = max(r.OmittedKeyCount, omittedKeyCount)
+	if findings.isTruncated {
 		r.UnlistedUntil = fault.Now().UTC()
 	}
 }
@@ -71,13 +75,45 @@ func compactNames(names []TransactionID) (kept []TransactionID, omittedCount int
 	return names, 0
 }
 
-// runRedo completes the transactions of pending.Shards, and then lets those shards serve.
-func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
-	if err := fault.Inject("recovery.redo"); err != nil {
-		return err
+// isRedoUnchecked reports whether a shard awaits a redo, or the checksum round after it.
+func isRedoUnchecked(current *topology.Topology) bool {
+	return len(current.GetPendingRedo().Shards)+len(current.ListUncheckedShards()) > 0
+}
+
+// runUnlessSuperseded calls update unless a later recovery may have rolled back the shards that the redo of pending has read or changed.
+func (s *Service) runUnlessSuperseded(coordinator *cluster.Coordinator, pending topology.PendingRedo, update func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if coordinator.GetTopology().GetPendingRedo().Epoch != pending.Epoch {
+		return errRedoSuperseded
 	}
+	return update()
+}
+
+// endRedo returns pending.Shards to the commit protocol. They serve clients after the checksum round, if there is one.
+func (s *Service) endRedo(coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
+	return s.runUnlessSuperseded(coordinator, pending, func() error {
+		update := system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}}
+		if current := coordinator.GetTopology(); hasChecksum(current) {
+			update.Puts = []system.Put{{Key: topology.UncheckedShardsKey, Value: current.EncodeShards(append(current.ListUncheckedShards(), pending.Shards...))}}
+		}
+		return coordinator.Update(update)
+	})
+}
+
+// runRedo completes the transactions of pending.Shards.
+func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
 	report, err := loadReport(coordinator) // It is at least as new as pending.
-	if err != nil {
+	if err == nil && report.IsLate {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, lateRedoTimeout-fault.Now().Sub(report.CopyStartTime).Abs())
+		defer cancel()
+		// The shards first log the outcomes that they hold in memory.
+		if syncutil.Sleep(ctx, time.Second) != nil {
+			return s.endRedo(coordinator, pending)
+		}
+	}
+	if err := cmp.Or(err, fault.Inject("recovery.redo")); err != nil {
 		return err
 	}
 	leaders := listLeaders(coordinator)
@@ -89,28 +125,19 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 			return fmt.Errorf("shard %d has no leader, and may have parts of the transactions that re-formed shards lack", shard)
 		}
 	}
-	// A later recovery may have rolled back the shards that this run has read or changed.
-	runUnlessSuperseded := func(update func() error) error {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if coordinator.GetTopology().GetPendingRedo().Epoch != pending.Epoch {
-			return errRedoSuperseded
-		}
-		return update()
-	}
 	run := redoRun{suspectSearch: &s.search, PendingRedo: pending, leaders: leaders, hasAllEvidence: report.UnlistedUntil.IsZero(), freeBytes: int(s.MemoryBytes / 4)}
-	run.listed = report.Transactions
+	run.listed, run.isLate = report.Transactions, report.IsLate
 	if run.watermarks, err = loadWatermarks(coordinator); err != nil {
 		return err
 	}
 	run.storeFindings = func(findings redoFindings) error {
-		return runUnlessSuperseded(func() error {
+		return s.runUnlessSuperseded(coordinator, pending, func() error {
 			stored, err := loadReport(coordinator)
 			if err != nil {
 				return err
 			}
 			stored.addFindings(findings)
-			return s.storeProgress(coordinator, stored)
+			return storeReport(coordinator, stored, system.Update{Puts: stored.markUncountedFindings(coordinator.GetTopology())})
 		})
 	}
 	if err := run.completeTransactions(ctx); err != nil {
@@ -123,7 +150,5 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 	if err := run.listUnrecorded(ctx, reformed); err != nil {
 		return err
 	}
-	return runUnlessSuperseded(func() error {
-		return coordinator.Update(system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}})
-	})
+	return s.endRedo(coordinator, pending)
 }

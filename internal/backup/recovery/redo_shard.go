@@ -120,6 +120,8 @@ type attemptState struct {
 	HasWriteSet      bool            `json:",omitempty"`
 	HasSkippedWrites bool            `json:",omitempty"`
 	UncertainKeys    []TransactionID `json:",omitempty"`
+	// WouldOverwrite is the result of wouldOverwrite, if the request has the write set.
+	WouldOverwrite bool `json:",omitempty"`
 	// Sequence is that of the grant.
 	Sequence uint64 `json:",omitempty"`
 
@@ -250,6 +252,12 @@ func readAttemptStates(records record.Scanner, votes kv.Votes, group base.GroupI
 	for index, attempt := range attempts {
 		state := &states[index]
 		statesByID[convertAttemptKey(attempt.Key)], state.IsBelowWatermark = state, attempt.Key.Sequence < votes.Watermarks[attempt.Key.Coordinator]
+		if attempt.WriteSet != nil {
+			var err error
+			if state.WouldOverwrite, err = wouldOverwrite(records, group.Shard(), attempt.WriteSet); err != nil {
+				return nil, err
+			}
+		}
 		if base.FindShard(attempt.Key.Slot, shardCount) != group.Shard() {
 			continue
 		}

@@ -520,8 +520,7 @@ func TestKnownIssueGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T
 }
 
 // The first recovery ignores the repository, and loses the transaction as a whole. The second loads shard 1 from a cut that has it.
-func TestKnownIssueCutRevivesHalfOfADiscardedTransaction(t *testing.T) {
-	var violation error
+func TestChecksumShowsACutThatRevivesHalfOfADiscardedTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newRedoCluster(t, 0)
 		c.mustCommit("{b}1 SET {b} 1 SET {c} 1")
@@ -531,14 +530,14 @@ func TestKnownIssueCutRevivesHalfOfADiscardedTransaction(t *testing.T) {
 		report.addUnfinished(first)
 		c.mustSucceed(c.runRedo(&report, math.MaxInt))
 		c.expectValues("{b}", "", "{c}", "")
+		c.expectWholeTransactions(true)
 		c.nodes[0].log = cutLog
 		report = c.reformShard(1, len(cutLog))
 		maps.DeleteFunc(c.nodes[0].records, func(key string, _ []byte) bool { return new(record.Header).IsOmitted([]byte(key)) })
-		if c.mustSucceed(c.runRedo(&report, math.MaxInt)); string(c.readValue("{b}").Data) != string(c.readValue("{c}").Data) {
-			violation = errors.New("only the shard from the cut has its part of the transaction")
-		}
+		c.mustSucceed(c.runRedo(&report, math.MaxInt))
+		c.expectValues("{b}", "1", "{c}", "")
+		c.expectWholeTransactions(false)
 	})
-	testkit.ExpectFailure(t, violation)
 }
 
 // Shard 1 has granted {c}2, and its deposed leader has logged the release. The successor then grants the earlier {c}1.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +48,9 @@ const (
 	restoreEndTimeout = 5 * time.Second
 )
 
+// errSuperseded discards the result of a step during which a recovery, a restore or a repair has changed the data.
+var errSuperseded = errors.New("the data has changed during the check of its transactions")
+
 // Config connects a Service to its node.
 type Config struct {
 	Member        *cluster.Member
@@ -61,6 +66,8 @@ type Config struct {
 	Snapshots     *snapshot.Service
 	Store         *kv.Service
 	Transactions  *txn.Service
+	// IsRestarted is set if the node had a log at its start, which may be that of a volume snapshot.
+	IsRestarted bool
 	// MemoryBytes is the budget of the node.
 	MemoryBytes int64
 	Keys        repository.Options
@@ -77,6 +84,9 @@ type Service struct {
 	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts or fails to.
 	mutex   sync.Mutex
 	changes syncutil.Notifier
+	// requestCheck sets isCheckRequested, and notifies checkRequests.
+	isCheckRequested atomic.Bool
+	checkRequests    syncutil.Notifier
 }
 
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -90,31 +100,19 @@ func Register(config Config) *Service {
 	system.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	system.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
 	system.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
+	cluster.HandleFromMember(s.Transport, shareMethod, s.handleShareRequest)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
-	s.Member.RunAsCoordinator(s.finalizeReports)
+	s.isCheckRequested.Store(s.IsRestarted)
+	s.Member.SetFinalizeHandler(recordChecksumStart)
+	s.Snapshots.SetCutObserver(s.observeCut)
+	s.Member.RunAsCoordinator(s.runCoordinator)
 	s.Member.RunAsCoordinator(s.preserveSettings)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
 	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)
 	StartRoute.Handle(s.Admin, s.startRecovery)
 	ConfirmRepairRoute.Handle(s.Admin, s.confirmRepair)
-	ReportRoute.Handle(s.Admin, func(ctx context.Context, _ admin.Empty) (Report, error) {
-		coordinator := s.Member.GetCoordinator()
-		report, err := loadReport(coordinator)
-		if err != nil {
-			return report, err
-		}
-		if !report.CopyStartTime.IsZero() || report.StartTime.IsZero() && !report.EarlierUnlistedUntil.IsZero() {
-			report.IsFinal = !report.isPending() && len(coordinator.GetTopology().GetPendingRedo().Shards) == 0
-		} else if report.StartTime.IsZero() {
-			err = admin.Errorf(admin.ErrNotFound, "the cluster has never recovered a shard")
-		}
-		if err == nil {
-			var isExact bool
-			_, isExact, err = s.selectFindings(ctx, coordinator, coordinator.GetTopology(), report)
-			report.IsReplaced = !isExact
-		}
-		return report, cmp.Or(coordinator.Confirm(), err)
-	})
+	AcceptPartialRoute.Handle(s.Admin, s.acceptPartial)
+	ReportRoute.Handle(s.Admin, s.getLastReport)
 	return s
 }
 
@@ -214,8 +212,6 @@ type plannedRecovery struct {
 	topology *topology.Topology
 	// readers holds the node with the most advanced replica of each shard.
 	readers map[base.ShardID]base.NodeID
-	// isCutMarked is the result of trackMarkedCuts.
-	isCutMarked map[string]bool
 }
 
 func (s *Service) planGroups(ctx context.Context, options Options) (planned plannedRecovery, err error) {
@@ -224,14 +220,13 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		return planned, err
 	}
 	current := s.Member.GetTopology()
-	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID), nil}
+	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
 	planned.RecoveryPlan, err = reform.PlanRecovery(current, logs, reform.Backup{}, fault.Now())
 	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
 		backup, readErr := s.readBackup(ctx, current, options.SourceCluster)
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
-		planned.isCutMarked = trackMarkedCuts(&backup)
 		err = planned.planWithBackup(current, logs, backup, func() (_ map[base.NodeID][]reform.ReplicaLog, err error) {
 			logs, err = s.Member.CollectLogs(ctx)
 			return logs, err
@@ -272,6 +267,7 @@ func (s *Service) planAndSearch(ctx context.Context, options Options) (planned p
 
 func (s *Service) planRecovery(ctx context.Context, options Options) (Report, error) {
 	planned, err := s.planAndSearch(ctx, options)
+	planned.describeCluster(s.Member.GetTopology())
 	return planned.Report, err
 }
 
@@ -307,42 +303,50 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		err = request.checkPlan(planned.RecoveryPlan)
 	}
 	if err == nil && !request.IgnoresRepository {
-		err = s.adoptSettings(ctx, coordinator, request.SourceCluster, true)
-	}
-	if err == nil {
-		previous, err = loadReport(coordinator) // adoptPartialMark may have changed it.
+		err = s.adoptSettings(ctx, coordinator, request.SourceCluster)
 	}
 	report := planned.Report
 	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0
-	if err != nil || report.IsFinal && !coordinator.GetTopology().MayHavePartialTransactions() {
+	if err != nil {
 		return report, err
 	}
 	report.addMissingEvidence(previous)
 	report.EarlierCutTimes = previous.listCutTimes(report.Generation)
 	// The stored report of a start from copies is never IsFinal.
 	current := coordinator.GetTopology()
-	finished, _, err := s.selectFindings(ctx, coordinator, current, previous)
+	finished, _, err := selectFindings(coordinator, previous)
 	if err != nil {
 		return report, err
 	}
 	if report.IsFinal {
 		// At most the system group was lost. The stored report stays, and the response has its findings.
-		report.addUnrepaired(finished, true, func(time.Time) bool { return false })
+		if report.describeCluster(current); hasChecksum(current) && !report.HasPartialTransactions {
+			total, _ := s.computeTotal(ctx, current.Generation) // After a failure, `status` shows the result of a later round.
+			report.HasPartialTransactions = total != 0
+		}
+		report.addUnrepaired(finished, report.HasPartialTransactions, func(time.Time) bool { return false })
 		return report, nil
 	}
-	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && len(current.GetPendingRedo().Shards) > 0)
-	isUnconfirmed := current.MayHavePartialTransactions()
+	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && isRedoUnchecked(current))
+	isUnconfirmed := current.HasPartialTransactions()
 	if isUnfinished {
-		finished = Report{EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil, RepairTime: previous.RepairTime, UnlistedRepairTime: previous.UnlistedRepairTime}
+		finished = Report{EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil, RepairTime: previous.RepairTime}
 		isUnconfirmed = finished.NeedsRepair()
 	}
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })
 	if !isUnconfirmed {
-		report.addMarkedSources(planned.isCutMarked)
+		report.addPartialSources()
 	}
 	report.dropDoubtfulWatermarks()
 	update := system.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
-	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 {
+	unfinishedRedo := current.GetPendingRedo()
+	if previous.IsLate {
+		unfinishedRedo.Shards, update.Deletes = nil, []string{topology.PendingRedoKey} // Shards that have served must have no other redo.
+	}
+	pending := planPendingRedo(report, previous, unfinishedRedo)
+	report.IsCounted = countsLossFrom(current, pending.StartMillis) && (!isUnfinished || previous.IsCounted)
+	if len(pending.Shards) > 0 {
+		update.Deletes = nil
 		watermarks, err := mergeWatermarks(coordinator, report)
 		if err != nil {
 			return report, err
@@ -426,36 +430,64 @@ func (r Report) listSources() (ids []string) {
 	return ids
 }
 
-func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coordinator) {
+func (s *Service) runCoordinator(ctx context.Context, coordinator *cluster.Coordinator) {
 	for ctx.Err() == nil {
 		changed := s.changes.Changes()
-		report, err := loadReport(coordinator)
-		if err == nil {
-			err = cmp.Or(s.markUnrepairedReport(coordinator), s.releaseAbandonedHolds(ctx, coordinator))
-		}
-		// A re-formed system group can have the topology of a recovery without its report.
-		pending := coordinator.GetTopology().GetPendingRedo()
-		if err == nil && !report.isPending() && len(pending.Shards) == 0 {
+		stepContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
 			select {
 			case <-changed:
-			case <-ctx.Done():
+			case <-stepContext.Done():
 			}
-			continue
+		}()
+		if err := s.runNextStep(stepContext, coordinator); err != nil && stepContext.Err() == nil {
+			s.Logger.Warn("cannot finish the check of the transactions yet", "error", err)
 		}
-		if err == nil && len(pending.Shards) > 0 {
-			err = s.runRedo(ctx, coordinator, pending)
-		} else if err == nil {
-			err = s.finalizeReport(ctx, coordinator, report)
-		}
-		if err != nil && ctx.Err() == nil {
-			s.Logger.Warn("cannot finish the report of a recovery yet", "error", err)
-		}
-		_ = syncutil.Sleep(ctx, pollInterval)
+		_ = syncutil.Sleep(stepContext, pollInterval)
+		cancel()
 	}
 }
 
-// finalizeReport does nothing until the recovered shards serve.
-func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coordinator, report Report) error {
+// runNextStep waits for a checksum round to be due if no recovery is running. ctx ends when one starts.
+func (s *Service) runNextStep(ctx context.Context, coordinator *cluster.Coordinator) error {
+	report, err := loadReport(coordinator)
+	if err := cmp.Or(err, s.markUnrepairedReport(coordinator), s.releaseAbandonedHolds(ctx, coordinator)); err != nil {
+		return err
+	}
+	// A re-formed system group can have the topology of a recovery without its report.
+	switch pending := coordinator.GetTopology().GetPendingRedo(); {
+	case len(pending.Shards) > 0:
+		return s.runRedo(ctx, coordinator, pending)
+	case report.isPending():
+		return s.finalizeReport(ctx, coordinator, report)
+	}
+	for {
+		changed, requested := s.Member.Changes(), s.checkRequests.Changes()
+		if s.needsCheck(coordinator.GetTopology()) {
+			return s.checkTransactions(ctx, coordinator)
+		}
+		select {
+		case <-changed:
+		case <-requested:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// checkReportUnchanged returns errSuperseded if a recovery, a redo or a repair has started since report was loaded.
+func checkReportUnchanged(coordinator *cluster.Coordinator, report Report) error {
+	stored, err := loadReport(coordinator)
+	isSame := stored.StartTime.Equal(report.StartTime) && stored.CopyStartTime.Equal(report.CopyStartTime) && stored.RepairTime.Equal(report.RepairTime)
+	if err == nil && (!isSame || len(coordinator.GetTopology().GetPendingRedo().Shards) > 0) {
+		err = errSuperseded
+	}
+	return err
+}
+
+// finalizeReport does nothing until the recovered shards have leaders.
+func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coordinator, report Report) (err error) {
 	if err := fault.Inject("recovery.finalize"); err != nil {
 		return err
 	}
@@ -470,50 +502,28 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	}
 	result := searchResult{Suspects: []Suspect{}}
 	result.addResult(searchResult{Suspects: report.Transactions})
-	report.Transactions, report.IsFinal, report.EndTime = result.Suspects, true, fault.Now()
+	report.Transactions = result.Suspects
+	var total record.Checksum
+	if len(coordinator.GetTopology().ListUncheckedShards()) > 0 {
+		if total, err = s.computeTotal(ctx, report.Generation); err != nil {
+			return err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stored, err := loadReport(coordinator)
-	if err != nil || !stored.StartTime.Equal(report.StartTime) {
+	if err := checkReportUnchanged(coordinator, report); err != nil {
 		return err
 	}
-	report.EarlierUnlistedUntil = stored.EarlierUnlistedUntil // adoptPartialMark may have changed it.
 	if err := s.releaseHolds(ctx, coordinator); err != nil {
 		return err
 	}
-	return s.storeProgress(coordinator, report)
-}
-
-// storeProgress stores report. Unless cuts still wait for it, it marks them if transactions may be partial.
-// After a restore, the mark is that of the restored cut.
-func (s *Service) storeProgress(coordinator *cluster.Coordinator, report Report) error {
-	mark, _, err := coordinator.Get(topology.PartialTransactionsKey)
-	if err != nil {
-		return err
-	}
 	var update system.Update
-	if !report.isPending() && report.NeedsRepair() && report.Generation == coordinator.GetTopology().Generation {
-		update.Conditions = []system.Condition{{Key: topology.PartialTransactionsKey, Version: mark.Version}}
-		update.Puts = []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
+	current := coordinator.GetTopology()
+	if len(current.ListUncheckedShards()) > 0 {
+		mayHaveUncountedParts := current.MayHavePartialTransactions() || !report.IsCounted && report.NeedsRepair()
+		update = report.applyVerdict(current, total == 0 && !mayHaveUncountedParts)
 	}
+	report.IsFinal, report.EndTime = true, fault.Now()
+	update.Puts = append(update.Puts, report.markUncountedFindings(current)...)
 	return storeReport(coordinator, report, update)
-}
-
-func (s *Service) confirmRepair(context.Context, admin.Empty) (admin.Empty, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	coordinator := s.Member.GetCoordinator()
-	report, err := loadReport(coordinator)
-	if err != nil {
-		return admin.Empty{}, err
-	}
-	if report.isPending() {
-		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the report of the last recovery is not final yet")
-	}
-	update := system.Update{Deletes: []string{topology.PartialTransactionsKey}}
-	if !coordinator.GetTopology().MayHavePartialTransactions() {
-		return admin.Empty{}, coordinator.Update(update)
-	}
-	report.RepairTime = fault.Now().UTC()
-	return admin.Empty{}, storeReport(coordinator, report, update)
 }

@@ -18,8 +18,11 @@ import (
 // then records what a later recovery needs.
 func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coordinator) {
 	defer s.recordNotices(ctx, coordinator)
+	if coordinator.MayLackSettings() {
+		s.requestCheck() // It may also lack the result of a checksum round.
+	}
 	for delay := pollInterval; ; delay = min(2*delay, 5*time.Second) {
-		err := s.adoptSettings(ctx, coordinator, "", false)
+		err := s.adoptSettings(ctx, coordinator, "")
 		if err == nil || syncutil.Sleep(ctx, delay) != nil {
 			return
 		}
@@ -29,15 +32,14 @@ func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coo
 }
 
 // adoptSettings gives a re-formed system group the changes of keys, schedule and retention, the pause of writes, and the mark
-// of cuts that it has missed. sourceCluster is that of Options. isLocked is set if the caller holds s.mutex.
-func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string, isLocked bool) error {
+// of cuts that it has missed. sourceCluster is that of Options.
+func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string) error {
 	if !coordinator.MayLackSettings() && sourceCluster == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	var recorded []catalog.RecordedSettings
-	var newest *repository.Manifest
 	series, err := s.openSeries(ctx, coordinator.GetTopology(), true, sourceCluster)
 	if err == nil {
 		defer series.close()
@@ -45,7 +47,9 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	if err == nil && series.mayBeAhead {
 		recorded, err = s.readSettings(ctx, series)
 		err = cmp.Or(err, series.adoptWritePause(ctx, coordinator, sourceCluster != ""))
-		newest = series.head.Manifest
+		if newest := series.head.Manifest; newest != nil {
+			err = cmp.Or(adoptMark(coordinator, *newest), err)
+		}
 	}
 	if errors.Is(err, base.ErrCorrupt) {
 		s.Logger.Error("the settings in the repository are damaged, so check `stillpoint snapshot settings`", "error", err)
@@ -53,13 +57,6 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	}
 	if err == nil {
 		err = s.Snapshots.AdoptSettings(ctx, recorded)
-	}
-	if err == nil && mayLackReport(coordinator, newest) {
-		if !isLocked {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-		}
-		err = adoptPartialMark(coordinator, newest)
 	}
 	if err != nil {
 		return err

@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
-	"github.com/lirawell/stillpoint/internal/backup/snapshot"
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
-	"github.com/lirawell/stillpoint/internal/cluster/reform"
-	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // NeedsRepair reports whether r lists partial transactions, or a period that may have some.
@@ -23,101 +19,65 @@ func (r *Report) NeedsRepair() bool {
 	return len(r.Transactions)+len(r.EarlierTransactions) > 0 || !r.UnlistedUntil.IsZero() || !r.EarlierUnlistedUntil.IsZero()
 }
 
-// selectFindings returns the findings of report for the data of current. isExact is false if a restore has replaced
-// the data of report by other data.
-func (s *Service) selectFindings(ctx context.Context, coordinator *cluster.Coordinator, current *topology.Topology, report Report) (findings Report, isExact bool, err error) {
+// selectFindings returns the findings of report for the current data. isExact is false if a restore has replaced the data
+// of report by other data.
+func selectFindings(coordinator *cluster.Coordinator, report Report) (findings Report, isExact bool, err error) {
+	current := coordinator.GetTopology()
 	if report.Generation == current.Generation {
 		return report, true, nil
 	}
 	restored, err := restore.FindRestoredPlan(coordinator, current.Generation)
-	var status snapshot.Status
-	if err == nil && restored.SnapshotID != "" {
-		status, err = s.Snapshots.GetStatus(ctx)
+	if report.isContinuedBy(current, restored) {
+		return report, true, err
 	}
-	findings, isExact = report.selectRestoredFindings(current, status.Series, restored)
-	return findings, isExact, err
+	return Report{}, false, err
 }
 
-// selectRestoredFindings is selectFindings after a restore. restored is zero if it is unknown, and series is the cluster's own.
-func (r *Report) selectRestoredFindings(current *topology.Topology, series string, restored restore.Plan) (findings Report, isExact bool) {
-	isKnown := restored.SnapshotID != ""
+// isContinuedBy reports whether restored, the plan that created the current generation, has loaded a PARTIAL cut with the
+// findings of r. Only the first restore after r can show that.
+func (r *Report) isContinuedBy(current *topology.Topology, restored restore.Plan) bool {
+	isOwnCut := restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
 	// A report of release 0.2.0 has no EndTime.
-	isLater := restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
-	isMarked := restored.HasPartialMark() || current.IsUnmarkedCut(restored.SnapshotID, current.Generation, restored.CutTime)
-	// Only the first restore after r proves that a later cut has the data of r.
-	isExact = current.Generation == r.Generation+1 && !r.isPending() && isLater &&
-		restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, series+"-")
-	switch {
-	case isExact && isMarked:
-		return *r, true
-	case isKnown && !isMarked:
-		return Report{}, false
-	}
-	findings = Report{EarlierUnlistedUntil: fault.Now().UTC(), RepairTime: r.RepairTime}
-	if !isKnown || strings.HasPrefix(restored.SnapshotID, current.ClusterID) {
-		findings.EarlierTransactions = r.EarlierTransactions
-		if !isKnown || restored.CutTime.After(cmp.Or(r.StartTime, r.CopyStartTime)) {
-			findings.Transactions = r.Transactions
-		}
-	}
-	return findings, false
+	isLater := !r.isPending() && restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
+	isFirstRestore := current.Generation == r.Generation+1
+	return restored.MayHavePartialTransactions && isOwnCut && isLater && isFirstRestore
 }
 
-// mayLackReport reports whether a re-formed system group may have missed the report behind the mark of the topology, or behind
-// that of newest, the cluster's newest cut, which may be nil.
-func mayLackReport(coordinator *cluster.Coordinator, newest *repository.Manifest) bool {
-	current := coordinator.GetTopology()
-	if current.MayHavePartialTransactions() {
-		return coordinator.MayLackSettings()
+// describeCluster sets the fields of r that are not stored.
+func (r *Report) describeCluster(current *topology.Topology) {
+	r.HasPartialTransactions, r.RefusingShards = current.HasPartialTransactions(), current.ListRefusingShards()
+	if r.HasPartialTransactions && r.IsFinal && !r.NeedsRepair() {
+		r.EarlierUnlistedUntil = fault.Now().UTC() // The list was in a report that a restore or a recovery has lost.
 	}
-	return newest != nil && newest.MayHavePartialTransactions && newest.Generation == current.Generation
 }
 
-// adoptPartialMark marks later cuts and sets EarlierUnlistedUntil if mayLackReport holds, unless a known repair has followed
-// newest. The caller holds Service.mutex.
-func adoptPartialMark(coordinator *cluster.Coordinator, newest *repository.Manifest) error {
+func (s *Service) getLastReport(context.Context, admin.Empty) (Report, error) {
+	coordinator := s.Member.GetCoordinator()
+	if coordinator == nil {
+		return Report{}, cluster.ErrNotCoordinator
+	}
+	isUnchecked := isRedoUnchecked(coordinator.GetTopology()) // The report is read later, so it has the result of a finished round.
 	report, err := loadReport(coordinator)
-	if err != nil || !mayLackReport(coordinator, newest) {
-		return err
+	if err := cmp.Or(coordinator.Confirm(), err); err != nil {
+		return report, err
 	}
 	current := coordinator.GetTopology()
-	if !current.MayHavePartialTransactions() && (newest == nil || report.RepairTime.After(newest.CutStartTime)) {
-		return nil
-	}
 	if report.StartTime.IsZero() && report.CopyStartTime.IsZero() {
+		if !current.HasPartialTransactions() {
+			return report, admin.Errorf(admin.ErrNotFound, "the cluster has never recovered a shard")
+		}
 		report.Generation, report.Transactions = current.Generation, append([]Suspect{}, report.Transactions...)
 	}
-	report.EarlierUnlistedUntil = fault.Now().UTC()
-	return storeReport(coordinator, report, system.Update{Puts: []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}})
-}
-
-// trackMarkedCuts returns the mark of each cut by its reform.Backup.ID. Later calls of backup.FindIntact extend the result.
-func trackMarkedCuts(backup *reform.Backup) map[string]bool {
-	isMarked := map[string]bool{backup.ID: backup.MayHavePartialTransactions}
-	if findIntact := backup.FindIntact; findIntact != nil {
-		backup.FindIntact = func(shard base.ShardID) (reform.Backup, error) {
-			intact, err := findIntact(shard)
-			isMarked[intact.ID] = intact.MayHavePartialTransactions
-			return intact, err
-		}
-	}
-	return isMarked
-}
-
-// addMarkedSources sets EarlierUnlistedUntil if r loads a shard from a marked cut that no known repair has followed.
-func (r *Report) addMarkedSources(isMarked map[string]bool) {
-	for _, shard := range r.Shards {
-		if isMarked[shard.Source] && !r.RepairTime.After(shard.CompleteTime) {
-			r.EarlierUnlistedUntil = fault.Now().UTC()
-		}
-	}
+	_, isExact, err := selectFindings(coordinator, report)
+	report.IsFinal, report.IsReplaced = !report.isPending() && !isUnchecked && !isRedoUnchecked(current), !isExact
+	report.describeCluster(current)
+	return report, err
 }
 
 // addUnrepaired takes over the findings of previous, which r replaces, if their repair isUnconfirmed or
 // may be lost. hasLossFrom reports whether a shard may lack writes from before a time.
 func (r *Report) addUnrepaired(previous Report, isUnconfirmed bool, hasLossFrom func(time.Time) bool) {
 	if r.RepairTime = previous.RepairTime; !isUnconfirmed && (r.RepairTime.IsZero() || !hasLossFrom(r.RepairTime)) {
-		r.UnlistedRepairTime = r.RepairTime
 		return
 	}
 	result := searchResult{Suspects: slices.Clone(previous.EarlierTransactions), UnlistedUntil: previous.EarlierUnlistedUntil}
@@ -126,20 +86,11 @@ func (r *Report) addUnrepaired(previous Report, isUnconfirmed bool, hasLossFrom 
 	if !previous.NeedsRepair() {
 		r.EarlierUnlistedUntil = fault.Now().UTC() // The list was in an older report, or in that of another cluster.
 	}
-	r.UnlistedRepairTime = previous.UnlistedRepairTime
-	r.addUnlistedRepair(hasLossFrom)
 	byteCount := 0
 	for index, suspect := range r.EarlierTransactions {
 		if byteCount += elementOverheadBytes + len(suspect.ID); byteCount > maxNameListBytes {
 			r.EarlierTransactions, r.EarlierUnlistedUntil = r.EarlierTransactions[:index], fault.Now().UTC()
 			break
 		}
-	}
-}
-
-// addUnlistedRepair sets EarlierUnlistedUntil if the repair at UnlistedRepairTime may be lost.
-func (r *Report) addUnlistedRepair(hasLossFrom func(time.Time) bool) {
-	if !r.UnlistedRepairTime.IsZero() && hasLossFrom(r.UnlistedRepairTime) {
-		r.EarlierUnlistedUntil = fault.Now().UTC()
 	}
 }

@@ -78,41 +78,21 @@ func TestFindingsFollowTheRestoredCut(t *testing.T) {
 		return restore.Plan{SnapshotID: id, CutTime: startTime.Add(delay), Repository: "/backups", MayHavePartialTransactions: isMarked}
 	}
 	for name, test := range map[string]struct {
-		restored           restore.Plan
-		generation         base.Generation
-		expectedCount      int
-		isUnlistedExpected bool
+		restored   restore.Plan
+		generation base.Generation
+		isExpected bool
 	}{
-		"later cut":                {newPlan("own-1", time.Minute, true), 2, 2, false},
-		"unmarked cut":             {newPlan("own-1", time.Minute, false), 2, 0, false},
-		"earlier cut":              {newPlan("own-1", -time.Minute, true), 2, 1, true},
-		"second restore":           {newPlan("own-1", time.Minute, true), 3, 2, true},
-		"cut of a copy":            {newPlan("own0copy-1", time.Minute, true), 2, 2, true},
-		"cut of another cluster":   {newPlan("other-1", time.Minute, true), 2, 0, true},
-		"missing from the history": {restore.Plan{}, 2, 2, true},
+		"later cut":                {newPlan("own-1", time.Minute, true), 2, true},
+		"COMPLETE cut":             {newPlan("own-1", time.Minute, false), 2, false},
+		"earlier cut":              {newPlan("own-1", -time.Minute, true), 2, false},
+		"second restore":           {newPlan("own-1", time.Minute, true), 3, false},
+		"cut of another cluster":   {newPlan("other-1", time.Minute, true), 2, false},
+		"missing from the history": {restore.Plan{}, 2, false},
 	} {
 		current := topology.New("own", 1, "/backups")
-		current.Generation, current.ClusterVersion = test.generation, base.ClusterVersion3
-		findings, _ := report.selectRestoredFindings(current.Topology, "own", test.restored)
-		if count := len(findings.Transactions) + len(findings.EarlierTransactions); count != test.expectedCount || findings.EarlierUnlistedUntil.IsZero() == test.isUnlistedExpected {
-			t.Errorf("%s: %d transactions, EarlierUnlistedUntil = %v, expected %d, and a time: %t", name, count, findings.EarlierUnlistedUntil, test.expectedCount, test.isUnlistedExpected)
-		}
-	}
-}
-
-func TestLossOfAnUnlistedRepairGivesATimeRange(t *testing.T) {
-	repairTime, suspects := time.Unix(1000, 0), []Suspect{{ID: []byte("id")}}
-	for _, isLost := range []bool{true, false} {
-		second, third, fourth := Report{Transactions: suspects}, Report{}, Report{}
-		second.addUnrepaired(Report{Transactions: suspects, RepairTime: repairTime}, false, repairTime.Add(time.Second).Before)
-		third.addUnrepaired(second, true, repairTime.Add(time.Second).Before)
-		third.RepairTime = repairTime.Add(time.Minute)
-		lossTime := repairTime.Add(time.Second)
-		if isLost {
-			lossTime = repairTime.Add(-time.Second)
-		}
-		if fourth.addUnrepaired(third, false, lossTime.Before); len(fourth.EarlierTransactions) != 1 || fourth.EarlierUnlistedUntil.IsZero() == isLost {
-			t.Errorf("loss from %v: report = %+v, expected one earlier transaction, and a time: %t", lossTime, fourth, isLost)
+		current.Generation = test.generation
+		if report.isContinuedBy(current.Topology, test.restored) != test.isExpected {
+			t.Errorf("%s: the findings are kept: %t, expected %t", name, !test.isExpected, test.isExpected)
 		}
 	}
 }

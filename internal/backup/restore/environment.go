@@ -75,7 +75,7 @@ type Store interface {
 
 // Snapshots is the part of *snapshot.Service that a Core uses.
 type Snapshots interface {
-	CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
+	CreatePoint(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	RecordRestore(ctx context.Context, restore snapshot.RestoreRecord) error
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error

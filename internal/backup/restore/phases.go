@@ -112,7 +112,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			return err
 		}
 		if operation.needsSafetySnapshot() && operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
-			if _, err := takeSnapshot(ctx, *operation, "base", c.Snapshots.CreateSnapshot); err != nil {
+			if _, err := takeSnapshot(ctx, *operation, "base", c.Snapshots.CreatePoint); err != nil {
 				return err
 			}
 			// The next barrier may have to wait this long, which must not happen behind the fence.

@@ -126,7 +126,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	isCopyMarked := c.config.IsCopyMarked() // It is cleared after the topology has changed.
 	topology := c.system.GetTopology()
 	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
-		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
+		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards)+len(topology.ListUncheckedShards()) > 0}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	description.IsNetworkOverloaded = c.system.IsNetworkOverloaded()
 	if isBarrierEnabled {
@@ -225,6 +225,9 @@ func (c *coordinator) execute(action catalog.Action) {
 	case catalog.MarkSlow:
 		c.logFailure("cannot mark a node as slow", c.system.SetSlow(action.Node, action.Duration))
 	case catalog.ReportAttempt:
+		if state := action.Attempt.State; state.HasCut() && c.observeCut != nil {
+			c.observeCut(state == catalog.StatePartial)
+		}
 		reportAttempt(c.config.Logger, &action)
 	case catalog.ReportRequest:
 		auditRequest(c.config.Logger, &action)

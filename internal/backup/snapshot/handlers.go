@@ -30,7 +30,9 @@ func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, ScrubRoute, (*coordinator).handleScrub)
 	handleRoute(s, server, CheckRepositoryRoute, (*coordinator).handleCheckRepository)
 	handleQuery(s, server, ListRoute, (*coordinator).listSnapshots)
-	handleQuery(s, server, HistoryRoute, func(c *coordinator) []catalog.Attempt { return append([]catalog.Attempt{}, c.listAttempts()...) })
+	handleQuery(s, server, HistoryRoute, func(c *coordinator) []catalog.Attempt {
+		return slices.DeleteFunc(append([]catalog.Attempt{}, c.listAttempts()...), func(attempt catalog.Attempt) bool { return attempt.IsRecoveryPoint })
+	})
 	handleQuery(s, server, StatusRoute, (*coordinator).getStatus)
 	handleQuery(s, server, GetSettingsRoute, func(c *coordinator) catalog.Settings { return c.getHeader().Settings })
 	handleQuery(s, server, ListHoldsRoute, func(c *coordinator) []catalog.Hold { return append([]catalog.Hold{}, c.getHeader().Holds...) })
@@ -115,7 +117,7 @@ func (c *coordinator) handleWait(ctx context.Context, request CreateRequest) (Cr
 func (c *coordinator) listSnapshots() []ListedSnapshot {
 	stored, listed := c.getCatalog(), []ListedSnapshot{}
 	for _, snapshot := range stored.Snapshots {
-		if !snapshot.IsDamaged {
+		if !snapshot.IsDamaged && !snapshot.IsPartial {
 			listed = append(listed, ListedSnapshot{snapshot.ID, snapshot.CutTime, snapshot.Kind, snapshot.UploadedBytes, stored.IsHeld(snapshot.ID)})
 		}
 	}

@@ -31,3 +31,6 @@ func (s *Service) AddDamageReporter(options repository.Options) repository.Optio
 	options.OnDamage = s.newDamageReporter()
 	return options
 }
+
+// SetCutObserver makes the coordinator call observe after it has published a cut. Call it before the first term.
+func (s *Service) SetCutObserver(observe func(isPartial bool)) { s.observeCut = observe }

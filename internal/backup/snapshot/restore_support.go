@@ -16,8 +16,8 @@ import (
 // The methods in this file are those that a restore uses. They work only on the coordinator, and a
 // successor can repeat any that returned cluster.ErrNotCoordinator.
 
-// CreateSnapshot takes a cut that is no snapshot, and waits for the outcome. No client can submit or wait for its request.
-func (s *Service) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+// CreatePoint takes a cut that is no snapshot, and waits for the outcome. No client can submit or wait for its request.
+func (s *Service) CreatePoint(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return s.createInternalSnapshot(ctx, catalog.PointRequestPrefix+requestID, maxAttempts)
 }
 

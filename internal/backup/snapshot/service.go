@@ -62,6 +62,8 @@ type Service struct {
 	round       atomic.Pointer[roundAttempt]
 	roundPermit *semaphore.Weighted
 	roundCount  uint64
+	// observeCut is the argument of SetCutObserver, or nil.
+	observeCut func(isPartial bool)
 	// scrubMemory is half of config.Memory, because a check holds its buffer for a whole piece.
 	scrubMemory *memory.Account
 	// coordinator is nil unless this node is the coordinator.

@@ -21,7 +21,7 @@ const (
 // Status is the coordinator's view of the cluster.
 type Status struct {
 	ClusterID string `json:"cluster_id"`
-	// IsHealthy is set if every replica of every group can take writes, and every group keeps its majority if any one node stops.
+	// IsHealthy is set if every replica of every group can take writes, every group keeps its majority if any one node stops, and no transaction is partial.
 	IsHealthy    bool            `json:"is_healthy"`
 	Coordinator  base.NodeID     `json:"coordinator"`
 	SystemVoters []base.NodeID   `json:"system_voters"`
@@ -34,6 +34,9 @@ type Status struct {
 	ShardCount              int                 `json:"shard_count"`
 	// UnavailableShardCount counts shards without a serving leader.
 	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// HasPartialTransactions is set while cuts are PARTIAL. RefusingShardCount counts the recovered shards that refuse clients for that reason.
+	HasPartialTransactions bool `json:"has_partial_transactions"`
+	RefusingShardCount     int  `json:"refusing_shard_count"`
 	// UnderReplicatedShardCount counts shards that lack a voter, or have one that cannot take writes.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
 	// IsSystemGroupUnderReplicated is set if a voter of the system group cannot take writes.
@@ -168,7 +171,9 @@ func (m *Monitor) GetStatus() Status {
 		}
 	}
 	isFullyReplicated := status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
-	status.IsHealthy = isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
+	status.HasPartialTransactions, status.RefusingShardCount = current.HasPartialTransactions(), len(current.ListRefusingShards())
+	toleratesAStop := isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
+	status.IsHealthy = toleratesAStop && !status.HasPartialTransactions
 	status.IsSystemGroupZoneDependent = IsZoneDependent(current, status.SystemVoters, len(status.SystemVoters))
 	return status
 }

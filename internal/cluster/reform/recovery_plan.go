@@ -55,8 +55,8 @@ type Backup struct {
 	LastNodeID     base.NodeID
 	// PrecedesEvidence is set for a cut of release 0.1, which kept no evidence of the transactions after it.
 	PrecedesEvidence bool
-	// MayHavePartialTransactions is that of the cut's manifest.
-	MayHavePartialTransactions bool
+	// IsPartial is that of the cut's manifest.
+	IsPartial bool
 	// FindIntact is set if the cut is damaged. It returns the newest cut in which one shard is intact, or the zero value.
 	FindIntact func(base.ShardID) (Backup, error)
 }
@@ -122,6 +122,8 @@ type ShardRecovery struct {
 	// and otherwise from the replica that it has.
 	Node   base.NodeID `json:"node"`
 	Source string      `json:"source,omitempty"`
+	// IsSourcePartial is that of the Backup, and is known only to the node that has made the plan.
+	IsSourcePartial bool `json:"-"`
 	// IsComplete is set if the state provably has every acknowledged write.
 	IsComplete bool `json:"is_complete"`
 	// CompleteTime is a time before which it has every acknowledged write. It is zero if none is known.
@@ -257,6 +259,7 @@ func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors
 	}
 	if isSaved && (best.Replica == 0 || saved.compare(best.getPosition()) > 0) {
 		recovery.Source, recovery.CompleteTime, recovery.LastIndex = backup.ID, backup.CutTime, saved.Index
+		recovery.IsSourcePartial = backup.IsPartial
 		return recovery
 	}
 	// A later leader, of which no survivor need know, may have replaced the entries after CommitIndex.

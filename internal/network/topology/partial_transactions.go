@@ -10,8 +10,52 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// PartialTransactionsKey names the document of Topology.Documents that exists from a recovery that has left
-// partial transactions until the operator confirms their repair.
+// These documents of Topology.Documents need base.FeatureTransactionChecksum.
+const (
+	// UncheckedShardsKey has the result of EncodeShards for the shards between their redo and the next checksum round.
+	UncheckedShardsKey = "shared/unchecked-shards"
+	// NonzeroChecksumKey exists while the total of the last checksum round is not zero. It has the result of EncodeShards for
+	// the shards that refuse clients for that reason. If it is lost, the next round or cut finds the total again.
+	NonzeroChecksumKey = "shared/nonzero-checksum"
+	// ChecksumStartKey has the Unix time in milliseconds of the upgrade before which the checksum counts no transaction.
+	ChecksumStartKey = "shared/checksum-start"
+)
+
+// IsUnchecked reports whether ListUncheckedShards has group. t may be nil.
+func (t *Topology) IsUnchecked(group base.GroupID) bool {
+	return t.hasShardInDocument(UncheckedShardsKey, group)
+}
+
+// ListUncheckedShards returns the shards of UncheckedShardsKey.
+func (t *Topology) ListUncheckedShards() []base.ShardID {
+	return t.listShardsInDocument(UncheckedShardsKey)
+}
+
+// IsRefusing reports whether ListRefusingShards has group. t may be nil.
+func (t *Topology) IsRefusing(group base.GroupID) bool {
+	return t.hasShardInDocument(NonzeroChecksumKey, group)
+}
+
+// ListRefusingShards returns the shards of NonzeroChecksumKey.
+func (t *Topology) ListRefusingShards() []base.ShardID {
+	return t.listShardsInDocument(NonzeroChecksumKey)
+}
+
+// HasPartialTransactions reports whether the current generation has a nonzero checksum, or the mark.
+func (t *Topology) HasPartialTransactions() bool {
+	_, isNonzero := t.findShardBits(NonzeroChecksumKey, t.Generation)
+	return isNonzero || t.MayHavePartialTransactions()
+}
+
+// CountsTransactionsFrom reports whether the checksum counts every transaction from startTime on.
+func (t *Topology) CountsTransactionsFrom(startTime time.Time) bool {
+	upgradeMillis, err := strconv.ParseInt(string(t.Documents[ChecksumStartKey]), 10, 64)
+	isUpgraded := err == nil
+	return t.ClusterVersion.Supports(base.FeatureTransactionChecksum) && (!isUpgraded || startTime.UnixMilli() > upgradeMillis)
+}
+
+// PartialTransactionsKey names the mark: a document of Topology.Documents that stands for partial transactions which the
+// checksum may not count. With base.FeatureTransactionChecksum, the coordinator replaces it by a nonzero total.
 const PartialTransactionsKey = "shared/partial-transactions"
 
 // EncodePartialTransactions returns that document for the data of generation.

@@ -38,23 +38,49 @@ func (p PendingRedo) Encode() (document []byte) {
 
 // IsRedoPending reports whether GetPendingRedo lists group. t may be nil.
 func (t *Topology) IsRedoPending(group base.GroupID) bool {
-	if t == nil {
-		return false
-	}
-	document, index := t.Documents[PendingRedoKey], pendingRedoHeaderLength+int(group.Shard()/8)
-	return index < len(document) && document[index]&(1<<(group.Shard()%8)) != 0 && binary.LittleEndian.Uint64(document) == uint64(group.Generation())
+	return t.hasShardInDocument(PendingRedoKey, group)
 }
 
 // GetPendingRedo returns the zero value if no shard of the current generation awaits a redo.
 func (t *Topology) GetPendingRedo() (pending PendingRedo) {
-	for shard := range t.Shards {
-		if t.IsRedoPending(t.GetGroupID(shard)) {
-			pending.Shards = append(pending.Shards, shard)
-		}
-	}
-	if len(pending.Shards) > 0 {
+	if pending.Shards = t.listShardsInDocument(PendingRedoKey); len(pending.Shards) > 0 {
 		document := t.Documents[PendingRedoKey]
 		pending.Generation, pending.Epoch, pending.StartMillis = t.Generation, binary.LittleEndian.Uint64(document[8:]), int64(binary.LittleEndian.Uint64(document[16:]))
 	}
 	return pending
+}
+
+// EncodeShards returns a document in the format of PendingRedo that lists shards of the current generation.
+func (t *Topology) EncodeShards(shards []base.ShardID) []byte {
+	return PendingRedo{Generation: t.Generation, Shards: shards}.Encode()
+}
+
+// findShardBits returns the bits of the document key, or false if that is not of generation. t may be nil.
+func (t *Topology) findShardBits(key string, generation base.Generation) (bits []byte, isFound bool) {
+	if t == nil {
+		return nil, false
+	}
+	document := t.Documents[key]
+	if len(document) < pendingRedoHeaderLength || binary.LittleEndian.Uint64(document) != uint64(generation) {
+		return nil, false
+	}
+	return document[pendingRedoHeaderLength:], true
+}
+
+func (t *Topology) hasShardInDocument(key string, group base.GroupID) bool {
+	bits, _ := t.findShardBits(key, group.Generation())
+	index := int(group.Shard() / 8)
+	return index < len(bits) && bits[index]&(1<<(group.Shard()%8)) != 0
+}
+
+func (t *Topology) listShardsInDocument(key string) (shards []base.ShardID) {
+	if t.Documents[key] == nil {
+		return nil
+	}
+	for shard := range t.Shards {
+		if t.hasShardInDocument(key, t.GetGroupID(shard)) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }

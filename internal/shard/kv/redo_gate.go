@@ -13,3 +13,13 @@ var ErrRedoPending = fmt.Errorf("`shard recover`, or a start from copies of the 
 func (s *Service) isRedoPending(group base.GroupID) bool {
 	return s.config.IsRedoPending != nil && s.config.IsRedoPending(group)
 }
+
+// ErrPartialTransactions refuses a request for a recovered shard while the transaction checksum is not zero.
+var ErrPartialTransactions = fmt.Errorf("`shard recover` has left partial transactions, so a shard awaits a restore or `shard recover --accept-partial`: %w", multiraft.ErrNotProposed)
+
+func (s *Service) checkClientAccess(group base.GroupID) error {
+	if s.config.CheckClientAccess == nil {
+		return nil
+	}
+	return s.config.CheckClientAccess(group)
+}

@@ -131,8 +131,8 @@ func (s *Service) waitForReadHolds(request *Request, batch *submission) (mayProp
 }
 
 func (s *Service) startProposal(request *Request, batch *submission) {
-	if s.isRedoPending(request.Group) {
-		request.finish(ErrRedoPending)
+	if err := s.checkClientAccess(request.Group); err != nil {
+		request.finish(err)
 		return
 	}
 	check, err := s.prepareResendCheck(request, batch)

@@ -48,6 +48,8 @@ type Config struct {
 	GetShardCount func() int
 	// IsRedoPending, if not nil, reports whether a re-formed shard still lacks parts of transactions.
 	IsRedoPending func(base.GroupID) bool
+	// CheckClientAccess, if not nil, returns why a shard refuses clients. It must fail while IsRedoPending holds.
+	CheckClientAccess func(base.GroupID) error
 	// IntentMemory is charged for the intents of all replicas. Nil means no bound.
 	IntentMemory *memory.Account
 	// Pacer paces DBSIZE. It may be nil.
@@ -160,7 +162,7 @@ func (s *Service) isServing(group base.GroupID) bool {
 // View calls read with a state that this node has applied as the leader of group, and returns the
 // term. A later leader may exist: confirm the term before treating the state as current.
 func (s *Service) View(group base.GroupID, read func(storage.Reader) error) (term uint64, err error) {
-	local, term, err := s.getServingShard(group)
+	local, term, err := s.getCurrentShard(group)
 	if err != nil {
 		return 0, err
 	}
@@ -173,7 +175,16 @@ func (s *Service) View(group base.GroupID, read func(storage.Reader) error) (ter
 	return term, nil
 }
 
+// getServingShard is getCurrentShard for the request of a client.
 func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64, err error) {
+	local, term, err = s.getCurrentShard(group)
+	if err := cmp.Or(err, s.checkClientAccess(group)); err != nil {
+		return nil, 0, err
+	}
+	return local, term, nil
+}
+
+func (s *Service) getCurrentShard(group base.GroupID) (local *shard, term uint64, err error) {
 	term, isServing := s.host.GetServingTerm(group)
 	local = s.getShard(group)
 	if local == nil || !isServing {

@@ -106,9 +106,9 @@ func (c *coordinator) tryStart(job *Transaction) {
 		c.refuse(job, multiraft.ErrNotLeader)
 		return
 	}
-	if c.involvesPendingRedo(job) {
-		job.isIDChecked = job.isIDChecked || c.isRedoPending(job.group) // The redo can replace the record.
-		c.refuse(job, kv.ErrRedoPending)
+	if err := c.checkShardsOfJob(job); err != nil {
+		job.isIDChecked = job.isIDChecked || c.checkClientAccess(job.group) != nil // A redo or a restore can replace the record.
+		c.refuse(job, err)
 		return
 	}
 	if owner := c.jobsByID[job.idHash]; owner != nil && owner.group == job.group && owner.term == term && bytes.Equal(owner.id, job.id) {

@@ -1,6 +1,9 @@
 package txn
 
-import "github.com/lirawell/stillpoint/internal/base"
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
 
 // A re-formed shard would refuse the attempts that it has forgotten, although others may have applied them.
 // It therefore stays silent until `shard recover` has redone those, and their outcomes cannot change meanwhile.
@@ -10,17 +13,33 @@ func (c *Core) SetPendingRedoSource(isRedoPending func(base.GroupID) bool) {
 	c.coordinatorRole.network.pendingRedoSource, c.participantRole.network.pendingRedoSource = isRedoPending, isRedoPending
 }
 
+// SetClientAccessCheck takes kv.Config.CheckClientAccess. Call it before the first input.
+func (c *Core) SetClientAccessCheck(check func(base.GroupID) error) {
+	c.coordinatorRole.network.clientAccessCheck = check
+}
+
+func (n *network) checkClientAccess(group base.GroupID) error {
+	switch {
+	case n.clientAccessCheck != nil:
+		return n.clientAccessCheck(group)
+	case n.isRedoPending(group):
+		return kv.ErrRedoPending
+	}
+	return nil
+}
+
 func (n *network) isRedoPending(group base.GroupID) bool {
 	return n.pendingRedoSource != nil && n.pendingRedoSource(group)
 }
 
-func (c *coordinator) involvesPendingRedo(job *Transaction) bool {
+// checkShardsOfJob returns why a shard of job starts no transaction.
+func (c *coordinator) checkShardsOfJob(job *Transaction) error {
 	for index := range job.parts {
-		if c.isRedoPending(job.parts[index].group) {
-			return true
+		if err := c.checkClientAccess(job.parts[index].group); err != nil {
+			return err
 		}
 	}
-	return c.isRedoPending(job.group)
+	return c.checkClientAccess(job.group)
 }
 
 // expireGrants asks again for the grants of a stalled attempt before `shard recover` can have lost one.

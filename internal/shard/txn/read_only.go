@@ -93,6 +93,12 @@ type reader struct {
 func (r *reader) addRead(read *Read) {
 	read.number, read.startTime = r.allocateSequence(), r.now
 	r.reads[read.number] = read
+	for index := range read.parts {
+		if err := r.checkClientAccess(read.parts[index].group); err != nil {
+			r.finishRead(read, kv.Reply{}, err)
+			return
+		}
+	}
 	r.startRound(read)
 }
 

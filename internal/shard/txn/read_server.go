@@ -61,6 +61,7 @@ func (s *readServer) handleRequest(from base.NodeID, received *message) {
 	}
 	switch {
 	case received.kind == messageEndRead:
+	case s.checkClientAccess(received.group) != nil: // The reader has another topology, and repeats its request.
 	case replica == nil:
 		if received.flags&flagBroadcast == 0 {
 			s.sendResult(from, received, message{refusal: refusalNotLeader})

@@ -39,8 +39,9 @@ type Config struct {
 	Host        *multiraft.Host
 	Transport   *transport.Transport
 	GetTopology func() *topology.Topology
-	// IsRedoPending is that of kv.Config.
-	IsRedoPending func(base.GroupID) bool
+	// IsRedoPending and CheckClientAccess are those of kv.Config.
+	IsRedoPending     func(base.GroupID) bool
+	CheckClientAccess func(base.GroupID) error
 	// Retention is how long a transaction id is remembered.
 	Retention time.Duration
 	// Memory bounds the received packets that wait for the Core, and its commands in flight. Nil means no bound.
@@ -100,6 +101,7 @@ func NewService(config Config) *Service {
 		return 0
 	})
 	s.core.SetPendingRedoSource(config.IsRedoPending)
+	s.core.SetClientAccessCheck(config.CheckClientAccess)
 	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole
 	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
 	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}

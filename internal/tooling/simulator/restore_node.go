@@ -163,7 +163,7 @@ func (c *coordinator) waitUntil(ctx context.Context, condition func() bool) erro
 	return c.checkTerm()
 }
 
-func (n restoreNode) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+func (n restoreNode) CreatePoint(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return n.runSnapshotRequest(ctx, catalog.InternalRequestPrefix+requestID, maxAttempts)
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -39,6 +40,11 @@ func (r repeatedLoss) loseLargePart(node base.NodeID, name string) {
 	waitForStatus(r.t, r.Cluster, func(status health.Status) bool { return status.MovingShardCount == 0 })
 	setAtomically(r.t, r.Cluster, strings.Repeat("x", 1<<20), r.healthyTag+name, findHashTag(r.Cluster, node)+name)
 	killNodes(r.Cluster, node)
+}
+
+func (r repeatedLoss) recoverAndAccept() recovery.Report {
+	r.t.Helper()
+	return clustertest.DecodeJSON[recovery.Report](r.t, r.MustRunAdmin("shard", "recover", "--yes", "--accept-partial", "--json"))
 }
 
 func (r repeatedLoss) listRunningNodes() []*devcluster.Node {
@@ -78,11 +84,11 @@ func (r repeatedLoss) expectPartialCut(isExpected bool) string {
 	return expectCut(r.t, r.Cluster, isExpected)
 }
 
-func TestRecoveryOfAReplacedGenerationKeepsTheMarkOfTheRestoredCut(t *testing.T) {
+func TestRecoveryOfAReplacedGenerationKeepsTheRestoredCutPartial(t *testing.T) {
 	t.Parallel()
 	r := startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	partialID := r.expectPartialCut(true)
 	r.loseLargePart(5, "second")
 	r.setFaultPoints(fault.Point{Name: "recovery.redone", Action: fault.ActionFail})
@@ -100,10 +106,10 @@ func TestSecondRecoveryKeepsTheUnrepairedTransactions(t *testing.T) {
 	t.Parallel()
 	r := startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	r.expectPartialCut(true)
 	killNodes(r.Cluster, 5)
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	r.expectListed("first", true)
 	r.restartFromCopies()
 	r.expectListed("first", true)
@@ -114,7 +120,7 @@ func TestRecoveryThatLosesARepairListsItsTransactionAgain(t *testing.T) {
 	t.Parallel()
 	r := startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	shard := base.FindShard(base.ComputeSlot([]byte(r.lostTags[0])), len(r.MustListShards()))
 	if node := r.MustListShards()[shard-1].Replicas[0]; node != 5 {
 		r.MustRunAdmin("shard", "move", fmt.Sprint(shard), "--from", fmt.Sprint(node), "--to", "5")
@@ -123,7 +129,7 @@ func TestRecoveryThatLosesARepairListsItsTransactionAgain(t *testing.T) {
 	setAtomically(t, r.Cluster, "repaired", r.lostTags[0]+"first")
 	r.MustRunAdmin("shard", "recover", "--confirm-repair")
 	killNodes(r.Cluster, 5)
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	if checkAtomicity(t, r.Cluster, r.healthyTag+"first", r.lostTags[0]+"first") == nil {
 		t.Fatal("the transaction is whole, expected its repair to be lost")
 	}
@@ -145,7 +151,7 @@ func TestRecoveryOmitsTheRepairedTransactionsOfAStartFromCopies(t *testing.T) {
 	expectCut(t, u.Cluster, false)
 }
 
-func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
+func TestSalvageCopyDuringARecoveryIsPartial(t *testing.T) {
 	t.Parallel()
 	r := startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
@@ -169,23 +175,23 @@ func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
 	r.Must(<-recovered)
 }
 
-// startWithRepairedTransaction returns a marked snapshot with the partial transaction "first", which is then repaired.
+// startWithRepairedTransaction returns a PARTIAL snapshot with the partial transaction "first", which is then repaired.
 func startWithRepairedTransaction(t *testing.T) (r repeatedLoss, partialID string) {
 	r = startForRepeatedLoss(t)
 	r.loseLargePart(4, "first")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	partialID = r.expectPartialCut(true)
 	setAtomically(t, r.Cluster, "repaired", r.lostTags[0]+"first")
 	r.MustRunAdmin("shard", "recover", "--confirm-repair")
 	return r, partialID
 }
 
-func TestRestoreOfAnEarlierMarkedCutReplacesTheListOfALaterRecovery(t *testing.T) {
+func TestRestoreOfAnEarlierPartialCutReplacesTheListOfALaterRecovery(t *testing.T) {
 	t.Parallel()
 	r, partialID := startWithRepairedTransaction(t)
 	r.MustCreateSnapshot()
 	r.loseLargePart(5, "second")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
 	if output := string(r.MustRunAdmin("shard", "recover", "--last-report")); !strings.Contains(output, "A restore has replaced") {
 		t.Errorf("the report does not mention the restore:\n%s", output)
@@ -198,28 +204,28 @@ func TestRestoreOfAnEarlierMarkedCutReplacesTheListOfALaterRecovery(t *testing.T
 	r.expectPartialCut(true)
 }
 
-func TestRecoveryAfterTheRestoreOfAnEarlierMarkedCutHasATimeRange(t *testing.T) {
+func TestRecoveryAfterTheRestoreOfAnEarlierPartialCutHasATimeRange(t *testing.T) {
 	t.Parallel()
 	r, partialID := startWithRepairedTransaction(t)
 	r.MustCreateSnapshot()
 	r.loseLargePart(5, "second")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	added := r.MustAddNode()
 	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
-	r.MustCreateSnapshot()
+	r.expectPartialCut(true)
 	killNodes(r.Cluster, added.ID())
-	if report := mustRecover(t, r.Cluster); len(report.EarlierTransactions) > 0 || report.EarlierUnlistedUntil.IsZero() {
+	if report := r.recoverAndAccept(); len(report.EarlierTransactions) > 0 || report.EarlierUnlistedUntil.IsZero() {
 		t.Errorf("report = %+v, expected no transaction of the replaced data, and earlier_unlisted_until", report)
 	}
 }
 
-func TestRecoveryAfterTheRestoreOfALaterMarkedCutKeepsTheList(t *testing.T) {
+func TestRecoveryAfterTheRestoreOfALaterPartialCutKeepsTheList(t *testing.T) {
 	t.Parallel()
 	r, partialID := startWithRepairedTransaction(t)
 	r.MustRunAdmin("restore", partialID, "--replace", "--allow-partial")
-	r.MustCreateSnapshot()
+	r.expectPartialCut(true)
 	killNodes(r.Cluster, 5)
-	if report := mustRecover(t, r.Cluster); len(report.EarlierTransactions) != 1 || !report.EarlierUnlistedUntil.IsZero() {
+	if report := r.recoverAndAccept(); len(report.EarlierTransactions) != 1 || !report.EarlierUnlistedUntil.IsZero() {
 		t.Errorf("report = %+v, expected one earlier transaction, and no time range", report)
 	}
 }
@@ -243,7 +249,7 @@ func startWithMissedRecovery(t *testing.T) repeatedLoss {
 	r.healthyTag = findHashTag(r.Cluster, 4)
 	killNodes(r.Cluster, 3)
 	r.loseLargePart(5, "first")
-	mustRecover(t, r.Cluster)
+	r.recoverAndAccept()
 	return r
 }
 
@@ -267,7 +273,7 @@ func (r repeatedLoss) expectMissedRecovery() {
 	r.Must(survivor.Start())
 	clustertest.WaitUntil(r.t, func() (err error) {
 		acceptDiskIfWaiting(r.t, r.Cluster, survivor)
-		output, err = r.Run(r.t.Context(), "shard", "recover", "--yes", "--admin", survivor.AdminAddress)
+		output, err = r.Run(r.t.Context(), "shard", "recover", "--yes", "--accept-partial", "--admin", survivor.AdminAddress)
 		return err
 	})
 	lastReport, _ := r.RunAdmin(r.t.Context(), "shard", "recover", "--last-report")
@@ -279,7 +285,7 @@ func (r repeatedLoss) expectMissedRecovery() {
 	r.expectPartialCut(true)
 }
 
-func TestReformedSystemGroupTakesTheMarkFromTheNewestCut(t *testing.T) {
+func TestReformedSystemGroupFindsThePartialTransactionOfTheNewestCut(t *testing.T) {
 	t.Parallel()
 	r := startWithMissedRecovery(t)
 	r.expectPartialCut(true)
@@ -295,7 +301,7 @@ func TestRecoveryOfOnlyTheSystemGroupReportsAMissedRecovery(t *testing.T) {
 	r.expectMissedRecovery()
 }
 
-func TestFallbackToAMarkedCutAfterAMissedRepairIsReported(t *testing.T) {
+func TestFallbackToAPartialCutAfterAMissedRepairIsReported(t *testing.T) {
 	t.Parallel()
 	r := startWithMissedRecovery(t)
 	r.expectPartialCut(true)

@@ -1,0 +1,117 @@
+package recovery
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// sumHeaders returns the checksum once no transaction is pending.
+func (c *testCluster) sumHeaders() (total record.Checksum) {
+	c.runFor(8 * time.Second)
+	for _, node := range c.nodes {
+		startSlot, _ := base.GetSlotRange(base.ShardID(node.id), len(c.nodes))
+		header, err := record.ReadHeader(node.records, startSlot)
+		c.mustSucceed(err)
+		total += header.TransactionSum
+	}
+	return total
+}
+
+func (c *testCluster) expectWholeTransactions(isExpected bool) {
+	c.t.Helper()
+	if total := c.sumHeaders(); (total == 0) != isExpected {
+		c.t.Errorf("checksum = %v, expected it to be zero: %t", total, isExpected)
+	}
+}
+
+func (c *testCluster) runLateRedo() (report Report) {
+	c.pending = topology.PendingRedo{Generation: 1, Epoch: 1, Shards: []base.ShardID{1, 2, 3, 4}}
+	c.runFor(time.Second)
+	run := c.newRedoRun(&report, math.MaxInt)
+	run.isLate = true
+	c.mustSucceed(run.completeTransactions(c.t.Context()))
+	c.pending = topology.PendingRedo{}
+	return report
+}
+
+// restartFromCopies restarts each shard with the first countEntries of its log.
+func (c *testCluster) restartFromCopies(countEntries func(*testNode) int) {
+	for _, original := range c.nodes {
+		original.isLost = true
+		c.startNode(original.id, original.term+1, original.log[:countEntries(original)]).core.SetRecoveryTermSource(func(base.GroupID) uint64 { return 0 })
+	}
+}
+
+func TestLateRedoOverwritesNoLaterWrite(t *testing.T) {
+	for _, isOverwritten := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, expected := newRedoCluster(t, 0), "1"
+			c.mustCommit("{c}1 SET {b} 1 SET {c} 1")
+			c.runFor(3 * time.Second)
+			c.nodes[0].log = nil
+			c.restartFromCopies(func(node *testNode) int { return len(node.log) })
+			if isOverwritten {
+				expected = "2"
+				c.mustCommit("{b}2 SET {b} 2")
+			}
+			if report := c.runLateRedo(); (len(report.Transactions) == 1) != isOverwritten {
+				t.Errorf("report = %+v, expected a partial transaction: %t", report, isOverwritten)
+			}
+			c.expectValues("{b}", expected, "{c}", "1")
+			c.expectWholeTransactions(!isOverwritten)
+		})
+	}
+}
+
+func TestLateRedoLeavesRunningTransactionsWhole(t *testing.T) {
+	repairedCount := 0
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newRedoCluster(t, seed)
+				earlier, _ := c.sendRandomPayments(nil)
+				c.restartFromCopies(func(node *testNode) int { return max(len(node.log)-c.random.IntN(1<<c.random.IntN(5)), 0) })
+				running := make([]*payment, c.random.IntN(1<<c.random.IntN(6)))
+				for index := range running {
+					running[index] = c.newPayment(len(earlier) + index)
+					c.sendPayment(running[index])
+					c.runEvents(c.random.IntN(12))
+				}
+				report, isWhole := c.runLateRedo(), c.sumHeaders() == 0
+				if isWhole {
+					running, repairedCount = append(running, earlier...), repairedCount+min(len(report.CompletedIDs), 1)
+				}
+				c.expectAtomicReplay(running)
+			})
+		})
+	}
+	if t.Logf("the redo has made %d of %d runs whole", repairedCount, *seedCount); repairedCount == 0 {
+		t.Error("no redo has made the checksum zero")
+	}
+}
+
+func TestOnlyReformedShardsRefuseClientsAfterANonzeroTotal(t *testing.T) {
+	for _, isRecovery := range []bool{true, false} {
+		editor := topology.New("test", 1, "")
+		editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {1}, {1}}})
+		editor.SetDocument(topology.UncheckedShardsKey, editor.EncodeShards([]base.ShardID{1, 2}))
+		editor.SetDocument(topology.NonzeroChecksumKey, editor.EncodeShards([]base.ShardID{3}))
+		report, expected := Report{StartTime: time.Now(), IsFinal: !isRecovery}, []base.ShardID{3}
+		if report.Shards = []reform.ShardRecovery{{ID: 1}}; isRecovery {
+			expected = []base.ShardID{1, 3}
+		}
+		err := report.applyVerdict(editor.Topology, false).EditTopology(editor)
+		if refusing := editor.ListRefusingShards(); err != nil || !slices.Equal(refusing, expected) || !report.NeedsRepair() || isRedoUnchecked(editor.Topology) {
+			t.Errorf("refusing shards = %v, report = %+v, error = %v, expected %v and a time range", refusing, report, err, expected)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// A late redo follows a nonzero total whose cause nobody has announced, such as volume snapshots of different instants.
+// Its shards have served since the loss. It therefore leaves their running attempts to the commit protocol, and
+// overwrites no key.
+
+// lateRedoTimeout bounds the time for which a late redo keeps all shards from serving.
+const lateRedoTimeout = 30 * time.Second
+
+// scheduleLateRedo also records the nonzero total, so that no second redo follows. The caller holds s.mutex.
+func (s *Service) scheduleLateRedo(coordinator *cluster.Coordinator, previous Report) error {
+	current := coordinator.GetTopology()
+	var shards []base.ShardID
+	for shard := range current.Shards {
+		shards = append(shards, shard)
+	}
+	report, update, err := planRedoOfCopies(coordinator, previous, shards, 0)
+	if err != nil {
+		return err
+	}
+	report.IsLate, report.IsCounted = true, true
+	update.Puts = append(update.Puts, recordNonzeroChecksum(current, nil))
+	s.Logger.Error("the transaction checksum is not zero, so all shards refuse clients while they complete their transactions; see `stillpoint shard recover --last-report`")
+	return storeReport(coordinator, report, update)
+}
+
+// selectLostAttempts returns the committed attempts of which a part or the record is lost, and can be redone. It
+// lists the other lost ones in plan, and seals only lost ones.
+func (r *redoRun) selectLostAttempts(attempts []*redoAttempt, plan *redoPlan) (selected []*redoAttempt) {
+	clear(r.maxSequences)
+	for _, attempt := range attempts {
+		home := attempt.findState(attempt.home)
+		isRecorded, isForgotten := home.Outcome == record.OutcomeCommitted, home.Outcome == 0 && !home.HasLaterAttempt
+		isCommitted := isRecorded || isForgotten && plan.isCommitted(attempt, false)
+		isLost, blockedShard := isForgotten, base.ShardID(0)
+		for _, shard := range attempt.participants {
+			state := attempt.findState(shard)
+			// Below the watermark, a recorded attempt may only have lost its evidence.
+			isMissing := !state.hasGrant() && (isForgotten || !state.IsBelowWatermark)
+			isLost = isLost || isMissing || state.HasSkippedWrites
+			if isMissing && (state.IsBelowWatermark || state.WouldOverwrite) {
+				blockedShard = shard
+			}
+		}
+		if attempt.WriteSet == nil || !isCommitted || !isLost {
+			continue
+		}
+		r.maxSequences[attempt.Key.Coordinator] = max(r.maxSequences[attempt.Key.Coordinator], attempt.Key.Sequence)
+		if blockedShard != 0 {
+			plan.addPartial(attempt, attempt.findWitness(blockedShard), blockedShard, isRecorded)
+		} else {
+			selected = append(selected, attempt)
+		}
+	}
+	return selected
+}
+
+// wouldOverwrite reports whether the part of shard in an encoded record.WriteSet does more to a key in records than increment it.
+func wouldOverwrite(records record.Getter, shard base.ShardID, writeSet []byte) (bool, error) {
+	set, err := record.DecodeWriteSet(writeSet)
+	part := set.FindPart(shard)
+	if err != nil || part == nil || len(part.Writes) == 0 {
+		return false, err
+	}
+	operations, err := kv.DecodeWrites(part.Writes)
+	for _, operation := range operations {
+		if operation.Code == kv.CodeIncrement {
+			continue
+		}
+		if _, isFound, err := records.Get(record.AppendValueKey(nil, operation.Key)); isFound || err != nil {
+			return true, err
+		}
+	}
+	return false, err
+}

@@ -1,13 +1,10 @@
 package cluster
 
 import (
-	"context"
-
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
-	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 // These names have moved to the subpackages, which new code imports.
@@ -26,14 +23,8 @@ const (
 // These names have moved to the subpackages, which new code imports.
 var (
 	EraseHandedOverData = identity.EraseHandedOverData
-	ErrNotCoordinator   = system.ErrNotCoordinator
 	ErrNotInitialized   = system.ErrNotInitialized
 	ErrNotMember        = system.ErrNotMember
 	ErrRemoved          = system.ErrRemoved
 	IsHandedOver        = identity.IsHandedOver
 )
-
-// HandleFromMember calls [system.HandleFromMember].
-func HandleFromMember[Request, Response any](peers *transport.Transport, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
-	system.HandleFromMember(peers, method, handle)
-}

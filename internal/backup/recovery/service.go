@@ -100,7 +100,7 @@ func Register(config Config) *Service {
 	system.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	system.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
 	system.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
-	cluster.HandleFromMember(s.Transport, shareMethod, s.handleShareRequest)
+	system.HandleFromMember(s.Transport, shareMethod, s.handleShareRequest)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.isCheckRequested.Store(s.IsRestarted)
 	s.Member.SetFinalizeHandler(recordChecksumStart)

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
@@ -54,7 +55,7 @@ func (r *Report) describeCluster(current *topology.Topology) {
 func (s *Service) getLastReport(context.Context, admin.Empty) (Report, error) {
 	coordinator := s.Member.GetCoordinator()
 	if coordinator == nil {
-		return Report{}, cluster.ErrNotCoordinator
+		return Report{}, system.ErrNotCoordinator
 	}
 	isUnchecked := isRedoUnchecked(coordinator.GetTopology()) // The report is read later, so it has the result of a finished round.
 	report, err := loadReport(coordinator)

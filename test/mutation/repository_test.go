@@ -4,7 +4,7 @@ func init() {
 	for _, m := range []struct{ name, file, original, replacement, test string }{
 		{"comparison of an existing statement", "sequence.go", "err = r.checkStatementHash(ctx, clusterID, number, statement.GetHash())", "err = nil", "OnlyOneFork"},
 		{"search for a higher statement", "sequence.go", "return r.checkHeadNumber(ctx, clusterID, number, number)", "return nil", "FreedNumberLoses"},
-		{"check of the repository's identity", "sequence.go", "case number < lowest:", "case false:", "SnapshotExistsOnlyAfterPublish"},
+		{"check of the repository's identity", "sequence_head.go", "case number < lowest:", "case false:", "SnapshotExistsOnlyAfterPublish"},
 		{"continuity of a chain", "chain.go", "entry.AfterIndex > appliedIndex ||", "", "DoesNotContinue"},
 		{"references of the earlier cut", "collection.go", "if next > 0 {", "if false {", "CollectionKeepsEvery"},
 		{"references of the later cut", "collection.go", "if err == nil && next < len(retained) {", "if false {", "CollectionKeepsEvery"},

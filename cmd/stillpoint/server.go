@@ -32,7 +32,11 @@ cluster that one of its --join addresses belongs to and then receives shards.
 The same command starts the node again. An empty, outdated or corrupt data directory is rebuilt
 from the other replicas, under a new node id. The server exits and names the cause if the directory
 is that of a removed or excluded node, has writes that the cluster lost, or is from a later release.
-On SIGTERM the node hands its leaderships over before it exits.`,
+On SIGTERM the node hands its leaderships over before it exits.
+
+A data directory is used only under the deployment name of its last run, which defaults to the
+advertised peer address. So a copy on another machine refuses to start. See "stillpoint node adopt"
+and "stillpoint node fork".`,
 		Example: `  stillpoint server --data-dir ./node1 --join 127.0.0.1:7001,127.0.0.1:7004,127.0.0.1:7007
   stillpoint server --data-dir /var/lib/stillpoint --advertise-host db1 --zone a --memory 32GiB \
     --client-address :7000 --peer-address :7001 --admin-address :7002 --join db1:7001,db2:7001,db3:7001 \
@@ -68,6 +72,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` by which clients and other nodes reach this one (default: that of each address)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated peer `addresses` of a few servers; give every server the same list")
 	flags.StringVar(&config.ClusterID, "cluster", "", "`id` of the only cluster that this server may belong to; set it after init")
+	flags.StringVar(&config.DeploymentName, "deployment-name", "", "`name` to which the data directory is bound; set it if the address can change, and never give it to a copy (default: the advertised peer address)")
 	flags.StringVar(&config.Zone, "zone", "", "failure `domain`; the replicas of a shard are placed in different ones")
 	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "`budget` for the resident memory of the process; at least 128MiB, and 512MiB to stay within it plus 10%")
 	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")

@@ -37,9 +37,6 @@ func (m *Member) GetCoordinator() *Coordinator {
 
 // beginTerm publishes a claimed term, and starts its tasks.
 func (m *Member) beginTerm(term *system.Coordinator) error {
-	if err := m.guard.BeginTerm(term); err != nil {
-		return err
-	}
 	claimant, err := incarnation.NewClaimant(term, m.lease.IsSeparatedFrom)
 	if err != nil {
 		return err

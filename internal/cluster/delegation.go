@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/x509"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
@@ -10,6 +11,14 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
+
+// ResolveAddress calls [identity.Guard.ResolveAddress].
+func (m *Member) ResolveAddress(id base.NodeID) string { return m.guard.ResolveAddress(id) }
+
+// CheckPeer calls [identity.Guard.CheckPeer].
+func (m *Member) CheckPeer(node base.NodeID, certificate *x509.Certificate) error {
+	return m.guard.CheckPeer(node, certificate)
+}
 
 // RecordDivergence calls [identity.Guard.RecordDivergence].
 func (m *Member) RecordDivergence(cause error) error { return m.guard.RecordDivergence(cause) }

@@ -4,7 +4,7 @@
 //   - system stores the topology and the documents, distributes the topology, and commits the coordinator's changes.
 //   - health decides which nodes and links work.
 //   - membership adds, drains and removes nodes, and moves replicas.
-//   - identity decides whether a node or the cluster is a copy, has moved, or is outdated.
+//   - identity decides whether a process may act as the node whose data directory it has.
 //   - reform re-forms groups that have lost their majority.
 //   - incarnation decides whether the cluster or a clone of it may change the repository.
 //   - lease stops nodes that have missed a restore or a recovery.
@@ -14,6 +14,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,6 @@ import (
 // Member is one node's view of the cluster. The life cycle is Open, Listen, Join, Attach, Start, Close.
 type Member struct {
 	*system.Node
-	identity.Handshake
 	gossiper   *system.Gossiper
 	prober     *health.Prober
 	reporter   *health.Reporter
@@ -60,15 +60,14 @@ type Member struct {
 func newMember(node *system.Node) *Member {
 	m := &Member{Node: node, prober: health.NewProber(node), statusSections: make(map[string]StatusSection)}
 	node.ChooseRelay = m.prober.FindRelay
-	m.guard = identity.NewGuard(node, m.prober)
-	m.Handshake = m.guard
-	m.joiner = membership.NewJoiner(node, m.guard, m.prober)
+	m.guard = identity.NewGuard(node)
+	m.joiner = membership.NewJoiner(node, m.prober)
 	m.lease = lease.NewHolder(node, m.prober)
 	m.reporter = health.NewReporter(m.prober, m.joiner.RegisterAgain, m.lease.RenewIfExpired)
 	m.gossiper = &system.Gossiper{Node: node, ReportSuspect: m.prober.ReportSuspect, CheckRefusal: m.guard.CheckRefusal}
-	m.gossiper.VisitRing = membership.NewInviter(m.gossiper, m.guard).SendDueInvitations
+	m.gossiper.VisitRing = membership.NewInviter(m.gossiper).SendDueInvitations
 	m.reconciler = &reconcile.Reconciler{Node: node, CheckMembership: m.guard.CheckMembership}
-	m.reformer = &reform.Service{Node: node, Prober: m.prober, Separation: m.guard, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.reconciler.ListLogs}
+	m.reformer = &reform.Service{Node: node, Prober: m.prober, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.reconciler.ListLogs}
 	return m
 }
 
@@ -76,7 +75,13 @@ func newMember(node *system.Node) *Member {
 func Open(config system.Config) (*Member, error) {
 	stored, identityErr := config.Directory.LoadIdentity()
 	if identityErr != nil {
-		stored = datadir.Identity{Token: datadir.QuarantinedState{Path: config.Directory.GetPath("")}.ReadOwnerToken()}
+		stored.Token = cmp.Or(stored.Token, datadir.QuarantinedState{Path: config.Directory.GetPath("")}.ReadOwnerToken())
+	}
+	if err := identity.CheckName(config, stored); err != nil {
+		return nil, err
+	}
+	if identityErr != nil {
+		stored = datadir.Identity{Token: stored.Token}
 	}
 	if stored.IsRemoved {
 		return nil, system.ErrRemoved
@@ -109,7 +114,7 @@ func (m *Member) deferReadError(err error) error {
 	return nil
 }
 
-// Listen serves the cluster's control calls on peers, which must use m.Handshake.
+// Listen serves the cluster's control calls on peers, which must use ResolveAddress and CheckPeer.
 func (m *Member) Listen(peers *transport.Transport) {
 	m.Transport = peers
 	if m.readErr != nil {
@@ -122,7 +127,7 @@ func (m *Member) Listen(peers *transport.Transport) {
 	}
 	m.joiner.Listen()
 	m.gossiper.Listen()
-	m.guard.Listen(selectTermPart(m, func(c *Coordinator) *system.Coordinator { return c.Coordinator }))
+	m.guard.Listen()
 	health.Listen(peers, selectTermPart(m, func(c *Coordinator) *health.Monitor { return c.Monitor }))
 	m.reformer.Listen()
 	incarnation.Listen(m.Node)
@@ -151,7 +156,6 @@ func (m *Member) Start() {
 	m.registerMetrics()
 	m.gossiper.Start()
 	m.reconciler.Start()
-	m.guard.Start()
 	m.lease.Start()
 	m.Routines.Go(func() { incarnation.FollowOwnership(m.Node) })
 	m.Routines.Go(m.prober.WatchLinks)

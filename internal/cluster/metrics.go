@@ -17,7 +17,7 @@ var (
 )
 
 func (m *Member) registerMetrics() {
-	prometheus.MustRegister(metricsCollector{m})
+	m.Config.Metrics.MustRegister(metricsCollector{m})
 }
 
 // metricsCollector computes the cluster's gauges at each scrape.

@@ -13,22 +13,14 @@ import (
 
 // CheckServing returns why this node must not answer clients, or nil.
 func (m *Member) CheckServing() error {
-	if err := m.guard.CheckSettled(); err != nil {
-		return err
-	}
 	return m.lease.CheckLease()
 }
 
 // CheckReady returns nil if every replica of this node has found its leader and can take writes, so that
 // its groups tolerate the stop of another node.
 func (m *Member) CheckReady() error {
-	if awaited := m.ListAwaitedNodes(); len(awaited) > 0 {
-		if m.GetRepositoryError() != "" {
-			return fmt.Errorf("this node waits for nodes %v, or the repository, to confirm that its disk is current; mount or repair the repository, or, "+
-				"only if it is lost, run `stillpoint node accept-disk` on this node", awaited)
-		}
-		return fmt.Errorf("this node waits for nodes %v to confirm that its disk is current; start them, or, only if they are lost "+
-			"and this disk was not rolled back, run `stillpoint node accept-disk` on this node", awaited)
+	if err := m.guard.CheckNotWaiting(); err != nil {
+		return err
 	}
 	if !m.gossiper.HasFoundLeaders() {
 		return errors.New("some replicas of this node have not found their leader yet")

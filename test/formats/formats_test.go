@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,11 +71,16 @@ func TestDataDirectoryOpens(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, directory string, expected expectation) {
 		// The coordinator creates the empty directory of its repository.
 		t.Cleanup(func() { _ = os.Remove(generatorRepository) })
-		cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, SkipInit: true})
+		cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, SkipInit: true, Environment: []string{clustertest.ShortMoveDelay}}, "faults")
 		node := cluster.Nodes()[0]
 		node.Kill()
 		mustSucceed(t, os.RemoveAll(node.DataDirectory))
 		extractArchive(t, filepath.Join(directory, archiveName), node.DataDirectory)
+		// The fixture has no stored name, and was written at other ports.
+		if _, err := cluster.Run(clustertest.NewContext(t), node.Command[1:]...); err == nil || !strings.Contains(err.Error(), "stillpoint node adopt") {
+			t.Fatalf("error of the server = %v, expected a refusal that names `node adopt`", err)
+		}
+		cluster.MustRun("node", "adopt", "--data-dir", node.DataDirectory)
 		mustSucceed(t, node.Start())
 		cluster.MustBecomeHealthy()
 		expectState(t, cluster, expected.Final)

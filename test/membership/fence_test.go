@@ -135,7 +135,7 @@ func writeRecoveryFence(status cluster.Status, author *devcluster.Node) error {
 
 func TestMovedClusterKeepsItsFenceAndRedirectsOnlyToAddresses(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	c := startNamedCluster(t, devcluster.Options{NodeCount: 5}).Cluster
 	status := getStatus(t, c)
 	c.MustCreateSnapshot()
 	c.KillNodes()
@@ -147,7 +147,7 @@ func TestMovedClusterKeepsItsFenceAndRedirectsOnlyToAddresses(t *testing.T) {
 	for _, node := range c.Nodes() {
 		c.Must(node.WaitUntilListening(clustertest.NewContext(t)))
 	}
-	for index, start := 0, time.Now(); time.Since(start) < 6*time.Second; index++ {
+	for index, start := 0, time.Now(); time.Since(start) < 10*time.Second; index++ {
 		if err := setOnNode(t, c.Nodes()[index%5], fmt.Sprint("key:", index)); strings.HasSuffix(fmt.Sprint(err), " :") {
 			t.Errorf("reply = %v, expected an address", err)
 			break

@@ -3,6 +3,7 @@ package membership
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io/fs"
 	"net/netip"
 	"os"
@@ -99,7 +100,7 @@ func TestCopiedAdvertiseHostDisplacesNoNode(t *testing.T) {
 
 func TestClusterFormsAgainAfterAllAddressesChange(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 6})
+	c := startNamedCluster(t, devcluster.Options{NodeCount: 6}).Cluster
 	writes, nodes := startLoad(t, c), c.Nodes()
 	_ = writes.stop()
 	firstPort := clustertest.ReservePorts(t, 3*len(nodes))
@@ -174,4 +175,39 @@ func TestRemovalErasesTheReplicasAndRevokesTheCertificate(t *testing.T) {
 	waitForStatus(t, c, func(status cluster.Status) bool {
 		return len(status.Nodes) == 4 && status.Nodes[3].PeerAddress == sharing.PeerAddress
 	})
+}
+
+func TestServerWithoutJoinFlagFollowsNoInvitation(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	seed := c.Nodes()[0]
+	c.KillNodes()
+	setSeeds(c.Nodes(), seed)
+	c.Must(seed.Wipe())
+	index := slices.Index(seed.Command, "--join")
+	seed.Command = slices.Delete(seed.Command, index, index+2)
+	for _, node := range c.Nodes()[1:] {
+		c.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
+		c.Must(node.Start())
+	}
+	getStatus(t, c)
+	c.Must(seed.Start())
+	_, err := runInit(t, c, seed, "--shards", "8", "--replicas", "3")
+	requireFailure(t, err, 1, "belongs to an existing cluster")
+	if status := getStatus(t, c); len(status.Nodes) != 3 || findNode(status, 1).Mode != "ACTIVE" {
+		t.Fatalf("nodes = %+v, expected the original three", status.Nodes)
+	}
+}
+
+func TestNodeWithoutJoinFlagRejoinsAfterDamageToItsTopology(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	node := c.Nodes()[0]
+	index := slices.Index(node.Command, "--join")
+	node.Command = slices.Delete(node.Command, index, index+2)
+	c.Must(node.Restart())
+	waitUntilReady(t, node)
+	node.Kill()
+	c.Must(errors.Join(os.WriteFile(filepath.Join(node.DataDirectory, "current", "topology"), []byte("damaged"), 0o600), node.Start()))
+	waitUntilReplaced(t, c, 1, 3)
 }

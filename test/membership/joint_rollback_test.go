@@ -3,12 +3,9 @@ package membership
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,11 +39,18 @@ func (r rollback) restoreAllVolumes() {
 	restoreVolumes()
 }
 
+// waitForStartRecords returns once each node has written its record since startTime.
 func (r rollback) waitForStartRecords(startTime time.Time) {
 	status := getStatus(r.t, r.Cluster)
-	testkit.WaitUntil(r.t, "each node to record its start", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "nodes", "*", "*e"))
-		return len(paths) == len(r.Nodes()) && !slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) < fmt.Sprintf("%020d", startTime.UnixMilli()) })
+	testkit.WaitUntil(r.t, "each node to write its record", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "registers", "nodes", "*", "*[0-9]"))
+		hasRecord := map[string]bool{}
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil && info.ModTime().After(startTime) {
+				hasRecord[filepath.Dir(path)] = true
+			}
+		}
+		return len(hasRecord) == len(r.Nodes())
 	})
 }
 
@@ -81,74 +85,50 @@ func TestWitnessWithCopiedFilesExposesAJointRollback(t *testing.T) {
 	}
 }
 
-// The third node has answered the others, and is frozen before it can receive a log write from them.
-func TestRestoredWitnessExposesASecondRollback(t *testing.T) {
+func TestOldCopiesOfAllDisksServeOnlyOnceAccepted(t *testing.T) {
 	t.Parallel()
 	r := startWithOldKeys(t)
 	pair := r.Nodes()[:2]
 	r.restoreAllVolumes()
 	restoreVolumes := r.saveVolumes(pair...)
-	r.startBesideFrozenWitness()
-	r.writeKeys("new")
-	time.Sleep(time.Second) // The pair records its start.
-	restoreVolumes()
-	r.lagging.Resume()
 	r.Must(r.StartNodes())
+	r.expectJointRollbackWait(r.Nodes())
+	// Nodes restart before and after their acceptance.
+	startCount := countLogLines(r.lagging, "msg=serving")
+	r.acceptDisks(r.lagging)
+	testkit.WaitUntil(t, "the accepted node to start", func() bool { return countLogLines(r.lagging, "msg=serving") > startCount })
+	r.Must(errors.Join(r.lagging.Restart(), r.holder.Restart()))
+	r.acceptDisks(pair...)
+	r.expectReturn("old")
+
+	// The acceptance does not cover a second rollback.
+	r.lagging.Kill()
+	r.writeKeys("new")
+	restoreVolumes()
+	startNodes(r.Cluster, pair...)
 	r.expectJointRollbackWait(pair)
 }
 
-// startBesideFrozenWitness lets lagging answer holder and rolledBack in turn, and pauses it before they meet.
-func (r rollback) startBesideFrozenWitness() {
-	r.Must(errors.Join(r.lagging.Start(), r.holder.Start()))
-	r.waitUntilAwaiting(r.holder, r.rolledBack)
-	r.holder.Pause()
-	r.Must(r.rolledBack.Start())
-	r.waitUntilAwaiting(r.rolledBack, r.holder)
-	r.lagging.Pause()
-	r.holder.Resume()
-}
-
-func TestNodesRestartDuringAStartFromCopiesOfAllDisks(t *testing.T) {
+// No node starts, stops or misses a peer between the volume snapshots and the crash, and no periodic record is due.
+func TestCoordinatorRecordExposesARecentRollbackOfAllVolumes(t *testing.T) {
 	t.Parallel()
-	r := startWithOldKeys(t)
-	r.restoreAllVolumes()
-	// holder hears from each peer in turn, so only holder passes its check.
-	r.Must(errors.Join(r.holder.Start(), r.rolledBack.Start()))
-	r.waitUntilAwaiting(r.holder, r.lagging)
-	r.rolledBack.Kill()
-	startCount := countLogLines(r.holder, "msg=serving")
-	r.Must(r.lagging.Start())
-	testkit.WaitUntil(t, "the first node to pass its check", func() bool { return countLogLines(r.holder, "msg=serving") > startCount })
-	time.Sleep(time.Second) // It records its start.
-	r.Must(errors.Join(r.holder.Restart(), r.lagging.Restart(), r.rolledBack.Start()))
-	waitUntilChecked(t, r.Cluster)
-	r.expectKeys("old")
+	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1}), t: t}
+	node, backup := r.Nodes()[0], filepath.Join(t.TempDir(), "backup")
+	r.waitForStartRecords(time.Time{})
+	node.Pause()
+	r.Must(exec.Command("cp", "-a", node.DataDirectory, backup).Run())
+	node.Resume()
+	r.writeKeys("new")
+	r.waitForStartRecords(time.Now())
+	r.restoreVolume(node, backup)
+	r.Must(node.Start())
+	waitForLog(t, node, "the repository shows that the disk was rolled back")
+	// The node remembers that during an outage of the repository.
+	r.Must(errors.Join(os.Rename(r.Repository, r.Repository+".volume"), node.Restart()))
+	r.expectJointRollbackWait(nil)
 }
 
 func countLogLines(node *devcluster.Node, text string) int {
 	data, _ := os.ReadFile(node.LogPath)
 	return strings.Count(string(data), text)
-}
-
-// waitUntilAwaiting returns once node has waited for a second for no other node than awaited to confirm its disk.
-func (r rollback) waitUntilAwaiting(node, awaited *devcluster.Node) {
-	r.t.Helper()
-	clustertest.WaitUntil(r.t, func() error {
-		request, _ := http.NewRequestWithContext(r.t.Context(), http.MethodGet, "http://"+node.AdminAddress+"/readyz", nil)
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = response.Body.Close() }()
-		if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), fmt.Sprintf("[%d]", awaited.ID())) {
-			return fmt.Errorf("/readyz = %q, expected it to name node %d", body, awaited.ID())
-		}
-		for _, running := range r.Nodes() {
-			if data, _ := os.ReadFile(filepath.Join(running.DataDirectory, "current", "restored-state")); running.IsRunning() && len(data) == 0 {
-				return fmt.Errorf("node %d has not read its record", running.ID())
-			}
-		}
-		return nil
-	})
-	time.Sleep(time.Second)
 }

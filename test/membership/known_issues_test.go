@@ -61,7 +61,7 @@ func TestKnownIssueVolumeCloneAtTheSameAddressesTakesTheSeries(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
 	series, node := getSeries(c.MustCreateSnapshot()), c.Nodes()[0]
-	simulateReboot(t, c, node)
+	rollback{Cluster: c, t: t}.saveVolumes(node)()
 	c.Must(node.Start())
 	waitForStatus(t, c, isSettled)
 	var violation error

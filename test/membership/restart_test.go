@@ -76,7 +76,7 @@ func TestWholeClusterAndBareMajorityRestartUnaided(t *testing.T) {
 
 func TestNodeKeepsItsIDAtNewAddresses(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{})
+	c := startNamedCluster(t, devcluster.Options{}).Cluster
 	writes, node := startLoad(t, c), c.Nodes()[2]
 	node.Kill()
 	firstPort := clustertest.ReservePorts(t, 2)

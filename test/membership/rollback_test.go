@@ -320,7 +320,7 @@ func TestStoppedClusterStartsFromCopiesOfAllDisks(t *testing.T) {
 // Each moved node needs the other's confirmation, and has only its old address.
 func TestCopiedDisksStartAtNewAddresses(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ServerArguments: rebuildAfter("1h")})
+	c := startNamedCluster(t, devcluster.Options{NodeCount: 5, ServerArguments: rebuildAfter("1h")}).Cluster
 	writes, moved := startLoad(t, c), c.Nodes()[3:]
 	for _, node := range moved {
 		backup := filepath.Join(t.TempDir(), "backup")

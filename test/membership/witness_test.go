@@ -6,11 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -45,7 +45,8 @@ func TestRolledBackVolumeIsNotConfirmedByAPeerThatMissedItsRun(t *testing.T) {
 // The nodes also have new addresses, and the repository answers late.
 func TestPeersThatAreRolledBackTogetherDoNotServe(t *testing.T) {
 	t.Parallel()
-	r, backups := startWithOldKeys(t), t.TempDir()
+	r, backups := startNamedCluster(t, devcluster.Options{}), t.TempDir()
+	r.MustCreateSnapshot()
 	location := getStatus(t, r.Cluster).Repository
 	r.KillNodes()
 	pair := r.Nodes()[:2]
@@ -140,19 +141,11 @@ func TestPeriodicRecordsExposeOldVolumesOfAHealthyCluster(t *testing.T) {
 	r.writeKeys("new")
 	// The records that the pause may have caused are dropped, so that only periodic ones count.
 	time.Sleep(3 * time.Second)
-	pattern := filepath.Join(r.Repository, "witness", "*", "nodes", "*", "*")
-	paths, err := filepath.Glob(pattern)
-	for _, path := range paths {
-		err = errors.Join(err, os.RemoveAll(path))
-	}
-	r.Must(err)
+	r.Must(os.RemoveAll(filepath.Join(r.Repository, "witness", getStatus(t, r.Cluster).ClusterID, "registers", "nodes")))
 	for _, node := range r.Nodes() {
 		r.SetFaultPlan(node, fault.Plan{ClockOffset: 4 * time.Minute})
 	}
-	testkit.WaitUntil(t, "a record of each node", func() bool {
-		paths, _ = filepath.Glob(pattern + "-false")
-		return len(paths) >= 3
-	})
+	r.waitForStartRecords(time.Time{})
 	r.KillNodes()
 	for _, node := range outdated {
 		r.restoreVolume(node, filepath.Join(backups, fmt.Sprint(node.Index)))
@@ -166,25 +159,19 @@ func TestPeriodicRecordsExposeOldVolumesOfAHealthyCluster(t *testing.T) {
 	}
 }
 
-// The test writes the records of an original that runs on while its copies start.
-func TestCopiesServeAlthoughTheOriginalWritesRecordsDuringTheirStart(t *testing.T) {
+func TestMajorityRestartsAlthoughTheNetworkFailedBeforeThePower(t *testing.T) {
 	t.Parallel()
-	r := startWithOldKeys(t)
-	var directories []string
-	testkit.WaitUntil(t, "each node to have a record", func() bool {
-		directories, _ = filepath.Glob(filepath.Join(r.Repository, "witness", "*", "nodes", "*"))
-		return len(directories) == 3
-	})
-	r.KillNodes()
+	r := startWithOldKeys(t, "faults")
+	waitUntilChecked(t, r.Cluster)
+	var failures sync.WaitGroup
 	for _, node := range r.Nodes() {
-		backup := filepath.Join(t.TempDir(), "backup")
-		r.Must(errors.Join(node.SaveDisk(backup), node.RollBackDisk(backup)))
+		failures.Go(func() {
+			r.SetFaultPlan(node, fault.Plan{Links: []fault.Link{{Peer: 1, DropPercent: 100}, {Peer: 2, DropPercent: 100}, {Peer: 3, DropPercent: 100}}})
+		})
 	}
-	r.Must(r.holder.Start())
-	waitForLog(t, r.holder, waitingMessage)
-	for _, directory := range directories {
-		r.Must(os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d-false", time.Now().UnixMilli(), 0)), nil, 0o600))
-	}
-	r.Must(r.StartNodes())
+	failures.Wait()
+	time.Sleep(2 * time.Second)
+	r.KillNodes()
+	r.startOutdatedMajority()
 	r.expectKeys("old")
 }

@@ -332,6 +332,7 @@ func (c *combinations) startFromCopies(*workload) {
 	for _, s := range c.servers {
 		requireNoError(c.t, os.RemoveAll(s.getDataDirectory()))
 		requireProgram(c.t, "mv", filepath.Join(copies, filepath.Base(s.volume)), s.getDataDirectory())
+		expectExitCode(c.t, 0, "node accept-disk", runCommand("node", "accept-disk", "--data-dir", s.getDataDirectory()))
 		s.startProcess()
 	}
 	c.maxForkCount++

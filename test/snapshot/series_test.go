@@ -34,6 +34,7 @@ func TestClusterStartedFromOldCopiesDeletesNoLaterSnapshot(t *testing.T) {
 	c.KillNodes()
 	for _, node := range c.Nodes() {
 		c.Must(errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".copy", node.DataDirectory)))
+		c.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
 	}
 	c.Must(c.StartNodes())
 	c.MustBecomeHealthy()

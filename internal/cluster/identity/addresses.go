@@ -6,9 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
+	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -18,121 +16,233 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// addressMethod exchanges peer addresses between members. It needs no coordinator, so a cluster whose
-// nodes have all moved can elect one, which then records the new addresses.
-var addressMethod = transport.Method[addressClaims, addressClaims]{Name: "cluster.addresses"}
+var (
+	// addressMethod exchanges peer addresses between members. It needs no coordinator, so a cluster whose
+	// nodes have all moved can elect one, which then records the new addresses.
+	addressMethod = transport.Method[announcements, announcements]{Name: "cluster.addresses"}
+	// processMethod returns the callee's system.Node.Incarnation.
+	processMethod = transport.Method[struct{}, uint64]{Name: "identity.get_process", IsProbe: true}
+	// instanceMethod must succeed before a node of release 0.2.1 calls addressMethod.
+	instanceMethod = transport.Method[map[string]any, struct{}]{Name: "cluster.check_instance"}
+)
 
-// addressClaims holds peer addresses by node.
-type addressClaims map[base.NodeID]string
+// announcements holds the peer addresses that nodes have stated for themselves.
+type announcements map[base.NodeID]string
 
 // addressOverride replaces the address listed, for as long as the topology has it.
 type addressOverride struct{ listed, actual string }
 
-// ResolveAddress returns the peer address of id, or "" if it is unknown.
-func (g *Guard) ResolveAddress(id base.NodeID) string {
-	current := g.GetTopology()
+// addressBook knows the addresses of nodes that have moved since the topology recorded them.
+type addressBook struct {
+	*system.Node
+	// wasMoved is the result of isMoved for the cached topology.
+	wasMoved bool
+	// refusal holds the error with which a server that was called by its address has excluded this node.
+	refusal atomic.Pointer[error]
+
+	mutex     sync.Mutex
+	announced announcements
+	// overrides holds the announcements that this node has verified.
+	overrides map[base.NodeID]addressOverride
+}
+
+func newAddressBook(node *system.Node) *addressBook {
+	return &addressBook{Node: node, announced: announcements{}, overrides: map[base.NodeID]addressOverride{}}
+}
+
+func (b *addressBook) listen() {
+	addressMethod.Handle(b.Transport, b.handleAnnouncement)
+	processMethod.Handle(b.Transport, func(context.Context, base.NodeID, struct{}) (uint64, error) { return b.Incarnation, nil })
+	system.ServeRelay(b.Transport, processMethod)
+	instanceMethod.Handle(b.Transport, func(context.Context, base.NodeID, map[string]any) (struct{}, error) { return struct{}{}, nil })
+	if b.GetTopology() != nil {
+		b.wasMoved = b.isMoved()
+		b.Routines.Go(b.exchangeAddresses)
+	}
+}
+
+func (b *addressBook) isListed(address string) bool {
+	return slices.ContainsFunc(b.GetTopology().Nodes, func(node *topology.Node) bool { return node.PeerAddress == address })
+}
+
+// isMoved reports whether the node last ran at another address. For a former member, any listed address is its own.
+func (b *addressBook) isMoved() bool {
+	ownAddress := b.Config.Endpoint.PeerAddress
+	if self := b.GetTopology().GetNode(b.GetID()); self != nil {
+		return self.PeerAddress != "" && self.PeerAddress != ownAddress
+	}
+	return b.wasMoved && !b.isListed(ownAddress)
+}
+
+// checkOwnAddress returns "" if the advertised address leads to this process.
+func (b *addressBook) checkOwnAddress(ctx context.Context) waitReason {
+	directContext, cancel := context.WithTimeout(ctx, system.CallTimeout)
+	defer cancel()
+	process, err := processMethod.CallAddress(directContext, b.Transport, b.Config.Endpoint.PeerAddress, struct{}{})
+	current := b.GetTopology()
+	switch {
+	case err == nil && process == b.Incarnation:
+		return ""
+	case err == nil, errors.Is(err, transport.ErrNoHandler), errors.Is(err, transport.ErrOtherCluster):
+		return reasonOtherProcess
+	case len(current.Nodes) == 1, !current.ClusterVersion.Supports(base.FeatureStartClaims):
+		return "" // No other node can make the following call.
+	}
+	// Behind a NAT, only other nodes may be able to reach the address.
+	ctx, cancel = context.WithTimeout(ctx, system.CallTimeout)
+	defer cancel()
+	relays := listWitnesses(current, b.GetID())
+	processes, _ := callNodes(mergeNodes(relays.peers, relays.voters), func(relay base.NodeID) (uint64, error) {
+		return system.CallThrough(ctx, b.Transport, relay, b.GetID(), processMethod, struct{}{})
+	})
+	if slices.Contains(processes, b.Incarnation) {
+		return ""
+	}
+	return reasonUnreachable
+}
+
+func (b *addressBook) resolveAddress(id base.NodeID) string {
+	current := b.GetTopology()
 	if current == nil || current.GetNode(id) == nil {
 		return ""
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	listed := current.GetNode(id).PeerAddress
-	if override := g.overrides[id]; override.listed == listed || listed == "" || g.isRelocating() {
+	if override := b.overrides[id]; override.listed == listed {
 		return override.actual
 	}
-	delete(g.overrides, id)
+	delete(b.overrides, id)
 	return listed
 }
 
-func (g *Guard) handleClaims(_ context.Context, from base.NodeID, claims addressClaims) (addressClaims, error) {
-	if from == 0 || g.GetTopology() == nil {
-		return nil, system.ErrCallerNotMember
+// listPossibleAddresses returns where the server of id may be, even if it has quarantined its state before any verification.
+func (b *addressBook) listPossibleAddresses(id base.NodeID) []string {
+	if address := b.resolveAddress(id); address != "" {
+		return []string{address}
 	}
-	if claims[from] == "" && g.mayBeCopy() {
-		return addressClaims{}, nil // The caller may be a node of the original, with this address in its --join list.
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if address := b.announced[id]; address != "" {
+		return []string{address}
 	}
-	go g.verifyClaim(from, claims[from])
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.claims[from], g.claims[g.GetID()] = claims[from], g.Config.Endpoint.PeerAddress
-	return maps.Clone(g.claims), nil
+	return b.Config.JoinAddresses
 }
 
-// verifyClaim uses address for node id if the node answers there, and no longer at its known address.
-// The second condition keeps a copy of a data directory from displacing the running original.
-func (g *Guard) verifyClaim(id base.NodeID, address string) {
-	node, known := g.GetTopology().GetNode(id), g.ResolveAddress(id)
+func (b *addressBook) handleAnnouncement(_ context.Context, from base.NodeID, received announcements) (announcements, error) {
+	current := b.GetTopology()
+	switch {
+	case from == 0 || current == nil:
+		return nil, system.ErrCallerNotMember
+	case slices.Contains(current.RemovedNodes, from):
+		return nil, newRemovalError(current, from)
+	}
+	go b.verifyAddress(from, received[from])
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.announced[from], b.announced[b.GetID()] = received[from], b.Config.Endpoint.PeerAddress
+	return maps.Clone(b.announced), nil
+}
+
+func (b *addressBook) isNodeAt(node *topology.Node, address string) bool {
+	server, _ := membership.Describe(b.Context, b.Transport, address) // The token is empty after an error.
+	return server.Endpoint.Token == node.Token
+}
+
+// verifyAddress uses address for node id if the node answers there, and no longer at its known address.
+func (b *addressBook) verifyAddress(id base.NodeID, address string) {
+	node, known := b.GetTopology().GetNode(id), b.resolveAddress(id)
 	if node == nil || address == known || address == "" {
 		return
 	}
-	isNodeAt := func(address string) bool {
-		server, _ := membership.Describe(g.Context, g.Transport, address)
-		return server.Endpoint.Token == node.Token
+	isVerified := b.isNodeAt(node, address) && (known == "" || !b.isNodeAt(node, known))
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isVerified || b.announced[id] == "" {
+		b.announced[id] = address
 	}
-	if isNodeAt(address) && (known == "" || !isNodeAt(known)) {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.overrides[id] = addressOverride{listed: node.PeerAddress, actual: address}
+	if !isVerified {
+		return
 	}
+	if _, hasOverride := b.overrides[id]; !hasOverride && node.PeerAddress != "" {
+		go b.watchListedAddress(node)
+	}
+	b.overrides[id] = addressOverride{listed: node.PeerAddress, actual: address}
 }
 
-// needsAddresses reports whether this node may lack the address of another, or others may lack its own.
-func (g *Guard) needsAddresses() bool {
-	return !g.IsRegistered.Load() || g.isRelocating() || slices.ContainsFunc(g.GetTopology().Nodes, func(node *topology.Node) bool { return node.PeerAddress == "" })
-}
-
-// exchangeAddresses runs while needsAddresses holds, which normally ends before the first round.
-func (g *Guard) exchangeAddresses() {
-	warning := rate.Sometimes{Interval: 10 * time.Second}
-	g.instanceWarning.Interval = warning.Interval
-	if g.isRelocating() {
-		g.exchangeClaims()
-	}
-	for syncutil.Sleep(g.Context, system.RetryInterval+system.ComputeSpread(g.GetTopology())) == nil && g.needsAddresses() {
-		if g.exchangeClaims(); g.isRelocating() {
-			warning.Do(func() { g.Logger.Warn(errRelocating.Error(), "join", g.Config.JoinAddresses) })
-		}
-	}
-}
-
-func (g *Guard) exchangeClaims() {
-	needed, ownClaim := system.FindNeededNodes(g.GetTopology(), g.GetID()), addressClaims{g.GetID(): g.Config.Endpoint.PeerAddress}
-	addresses := slices.Clone(g.Config.JoinAddresses)
-	for id, isNeeded := range needed {
-		if address := g.ResolveAddress(id); isNeeded && address != "" {
-			addresses = append(addresses, address)
-		}
-	}
-	slices.Sort(addresses)
-	var calls sync.WaitGroup
-	exchangeWith := func(address string) {
-		ctx, cancel := context.WithTimeout(g.Context, system.CallTimeout)
-		defer cancel()
-		hasMissedFork, err := g.checkInstance(ctx, address)
-		if errors.Is(err, membership.ErrOtherInstance) {
-			g.instanceWarning.Do(func() { g.Logger.Warn("ignoring a server", "address", address, "error", err) })
-		}
-		if err != nil {
+// watchListedAddress ends the override of node if it returns to its listed address, so that no clone displaces it.
+func (b *addressBook) watchListedAddress(node *topology.Node) {
+	for syncutil.Sleep(b.Context, system.RetryInterval) == nil {
+		if listed := b.GetTopology().GetNode(node.ID); listed == nil || listed.PeerAddress != node.PeerAddress {
 			return
 		}
-		if g.isRelocating() || hasMissedFork {
-			_ = g.adoptAddresses(ctx, address) // The next round repeats it.
+		if b.isNodeAt(node, node.PeerAddress) {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			delete(b.overrides, node.ID)
+			return
 		}
-		claims, _ := addressMethod.CallAddress(ctx, g.Transport, address, ownClaim)
-		for id, claimed := range claims {
-			if needed[id] {
-				calls.Go(func() { g.verifyClaim(id, claimed) })
+	}
+}
+
+// exchangeAddresses runs while this node may lack the address of another, or others may lack its own. That normally
+// ends before the first round.
+func (b *addressBook) exchangeAddresses() {
+	if b.resolveAddress(b.GetID()) != b.Config.Endpoint.PeerAddress {
+		b.announceAddress()
+	}
+	for syncutil.Sleep(b.Context, system.RetryInterval+system.ComputeSpread(b.GetTopology())) == nil {
+		if b.IsRegistered.Load() && !b.isListed("") {
+			return
+		}
+		b.announceAddress()
+	}
+}
+
+// announceAddress calls each server for itself, so that a slow lookup or a silent address delays no other.
+func (b *addressBook) announceAddress() {
+	needed := system.FindNeededNodes(b.GetTopology(), b.GetID())
+	var calls sync.WaitGroup
+	for id, isNeeded := range needed {
+		if address := b.resolveAddress(id); isNeeded && address != "" && !slices.Contains(b.Config.JoinAddresses, address) {
+			calls.Go(func() { b.exchangeWith(address, needed) })
+		}
+	}
+	for _, seed := range b.Config.JoinAddresses {
+		calls.Go(func() {
+			for _, address := range b.Transport.ExpandAddress(b.Context, seed) {
+				calls.Go(func() {
+					if b.exchangeWith(address, needed) {
+						b.refreshTopology(address)
+					}
+				})
 			}
-		}
-	}
-	addresses = slices.Compact(addresses)
-	for _, address := range addresses {
-		calls.Go(func() { exchangeWith(address) })
-	}
-	for _, address := range g.findFormerPeers() {
-		if !slices.Contains(addresses, address) {
-			calls.Go(func() { exchangeWith(address) })
-		}
+		})
 	}
 	calls.Wait()
+}
+
+// exchangeWith reports whether a member has answered at address.
+func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) bool {
+	ctx, cancel := context.WithTimeout(b.Context, system.CallTimeout)
+	defer cancel()
+	received, err := addressMethod.CallAddress(ctx, b.Transport, address, announcements{b.GetID(): b.Config.Endpoint.PeerAddress})
+	if errors.Is(err, newExclusionError(b.GetID())) {
+		b.refusal.Store(&err)
+	}
+	var verifications sync.WaitGroup
+	for id, announced := range received {
+		if needed[id] {
+			verifications.Go(func() { b.verifyAddress(id, announced) })
+		}
+	}
+	verifications.Wait()
+	return err == nil
+}
+
+// refreshTopology finds the nodes that have registered new addresses in this node's absence.
+func (b *addressBook) refreshTopology(address string) {
+	ctx, cancel := context.WithTimeout(b.Context, system.CallTimeout)
+	defer cancel()
+	_ = b.PollAddress(ctx, address) // The next round repeats it.
 }

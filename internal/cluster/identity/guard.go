@@ -1,124 +1,184 @@
 package identity
 
 import (
-	"bytes"
 	"context"
-	"crypto/x509"
+	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
+	"strings"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
-	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
-// Guard knows the origin of the data directory, and the addresses of nodes that have moved since the topology recorded them.
+// ErrOutdatedCopy means that the disk is outdated, and the server is not at the address at which its node ran last.
+var ErrOutdatedCopy = errors.New("the data directory is an outdated copy")
+
+// Guard applies the rules of this package to one server.
 type Guard struct {
 	*system.Node
-	prober      *health.Prober
-	diskChecker *rollback.Checker
-	// formerMembership is set only for a server that has not joined.
-	formerMembership formerMembership
-	// separatedNodes holds a separatedNode for each base.NodeID.
-	separatedNodes sync.Map
-	// seedRefusal holds the error with which a server at a --join address has reported this node's removal.
-	seedRefusal atomic.Pointer[error]
-
-	mutex sync.Mutex
-	// claims holds what callers said about themselves. overrides holds what this node has verified.
-	claims    addressClaims
-	overrides map[base.NodeID]addressOverride
-	// relocation is set while this node is relocating. relocationMutex serializes endRelocation.
-	relocation      atomic.Pointer[pendingRelocation]
-	relocationMutex sync.Mutex
-	// formerTopology and startEvidence describe the start of a process that began as relocating.
-	formerTopology *topology.Topology
-	startEvidence  startEvidence
-	// isOriginalRunning is set once this process has found the original of this node, or of another in its cluster.
-	isOriginalRunning atomic.Bool
-	// formerSeeds is the result of listRegisteredSeeds at the start of this process.
-	formerSeeds []string
-	// hasNewDirectory is set if the files were copied to a new directory after the last process that reached a coordinator.
-	hasNewDirectory bool
-	instanceWarning rate.Sometimes
+	addresses *addressBook
+	checker   *checker
+	// isCopy is the result of rollback.CheckOrigin.
+	isCopy bool
 }
 
-// Handshake is what the peer transport asks before it accepts or makes a connection.
-type Handshake interface {
-	ResolveAddress(id base.NodeID) string
-	GetPeerAddress() string
-	GetForkID() uint64
-	MayBeCopy() bool
-	CheckPeer(node base.NodeID, certificate *x509.Certificate) error
-	CheckCaller(node base.NodeID, address string, forkID uint64) error
-	CheckCallee(node base.NodeID, forkID uint64) error
-}
-
-// NewGuard returns the Guard of node, and lets it check each topology that node receives.
-func NewGuard(node *system.Node, prober *health.Prober) *Guard {
-	g := &Guard{Node: node, prober: prober, claims: make(addressClaims), overrides: make(map[base.NodeID]addressOverride)}
-	node.CheckSuccessor = g.checkSameCopy
-	// A fork is durable before it is reported, because the cluster then refuses a disk that lacks it.
-	node.MustSave = func(previous, next *topology.Topology) bool {
-		return !bytes.Equal(next.Documents[relocationKey], previous.Documents[relocationKey])
+// NewGuard returns the Guard of node, which must have passed CheckName.
+func NewGuard(node *system.Node) *Guard {
+	g, claims := &Guard{Node: node, addresses: newAddressBook(node)}, &claimStore{directory: node.Config.Directory}
+	g.checker = &checker{
+		Node: node, addresses: g.addresses, claims: claims, recorder: &recorder{Node: node, claims: claims},
+		checkExclusion: g.checkExclusion, warnings: map[waitReason]*rate.Sometimes{},
 	}
 	return g
 }
 
 // LoadState inspects the data directory and loads the cached topology.
-func (g *Guard) LoadState() error {
-	if err := g.inspectDirectory(); err != nil {
+func (g *Guard) LoadState() (err error) {
+	directory := g.Config.Directory
+	if g.Identity.Divergence != "" {
+		return describeDivergence(g.Identity.Divergence)
+	}
+	if g.isCopy, err = rollback.CheckOrigin(directory); err != nil {
+		return fmt.Errorf("check the origin of the data directory: %w", err)
+	}
+	if g.isCopy {
+		if err := directory.SyncState(); err != nil {
+			return fmt.Errorf("sync the copied data directory: %w", err)
+		}
+	}
+	g.IsChecking.Store(g.Identity.ClusterID != "")
+	if err := directory.Bind(g.Identity); err != nil {
 		return err
 	}
-	if err := g.LoadTopology(g.Config.Directory, g.Identity); err != nil {
+	if err := g.LoadTopology(directory, g.Identity); err != nil {
 		return err
 	}
-	switch cached := g.GetTopology(); {
-	case cached == nil:
-		g.formerMembership = readFormerMembership(g.Config, g.Quarantine)
-	case g.Config.ClusterID != "" && cached.ClusterID != g.Config.ClusterID:
+	if cached := g.GetTopology(); cached != nil && g.Config.ClusterID != "" && cached.ClusterID != g.Config.ClusterID {
 		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster is %s", cached.ClusterID, g.Config.ClusterID)
 	}
-	return g.loadRelocation(g.diskChecker.IsCopy)
+	return storeName(g.Node)
 }
 
-// Listen serves this package's calls, and starts the work that precedes CheckDisk. getTerm returns nil unless this node is the coordinator.
-func (g *Guard) Listen(getTerm func() *system.Coordinator) {
-	if g.GetTopology() != nil {
-		g.Routines.Go(g.exchangeAddresses)
-		g.Routines.Go(g.watchForOriginals)
-	}
-	addressMethod.Handle(g.Transport, g.handleClaims)
-	seedsMethod.Handle(g.Transport, g.handleSeeds)
-	instanceMethod.Handle(g.Transport, g.handleInstance)
+// Listen serves this package's calls, and starts the work that precedes CheckDisk.
+func (g *Guard) Listen() {
+	g.addresses.listen()
+	checkMethod.Handle(g.Transport, g.checker.handleCheck)
+	claimMethod.Handle(g.Transport, g.checker.handleClaim)
+	quarantineMethod.Handle(g.Transport, func(_ context.Context, _ base.NodeID, request quarantineRequest) (uint64, error) {
+		return answerForQuarantine(g.Quarantine, request)
+	})
 	g.Routines.Go(g.enforceExclusions)
-	g.diskChecker.Listen(g.Transport)
-	system.HandleAsCoordinator(g.Transport, getTerm, storedForkMethod, handleStoredFork)
 }
 
-// Start begins the work that follows the start of the host.
-func (g *Guard) Start() { g.Routines.Go(g.reportStoredForks) }
+// SetCopyHandler sets the function that CheckDisk calls before it admits a disk that was copied, forked, rolled back,
+// or accepted before its start. isFinal means that the node stopped with exactly that state, and has not run since.
+func (g *Guard) SetCopyHandler(handleCopy func(isFinal bool) error) {
+	g.checker.handleCopy = handleCopy
+}
 
-// CheckSettled implements membership.InstanceChecker.
-func (g *Guard) CheckSettled() error {
-	if g.isRelocating() {
-		return errRelocating
+// CheckDisk runs once the storage is open, and blocks until the process may vote and answer. It returns
+// rollback.ErrOutdatedDisk or ErrOutdatedCopy if a witness has seen a later state of the node, rollback.ErrDiverged if
+// one has committed other entries, and system.ErrRemoved, ErrLost or ErrNotMember if one no longer lists the node.
+func (g *Guard) CheckDisk(ctx context.Context) error {
+	if g.Identity.HasLog && g.Host.GetLogSequence() == 0 {
+		return fmt.Errorf("the Raft log in %s is empty: %w", g.Config.Directory.GetLogPath(), base.ErrCorrupt)
+	}
+	if err := g.checker.openDisk(ctx, g.isCopy); err != nil {
+		return err
+	}
+	isNewNode, prepare := g.Identity.ClusterID == "", g.waitForOwnAddress
+	if isNewNode {
+		prepare = g.bindNewNode
+	}
+	if err := prepare(ctx); err != nil {
+		return err
+	}
+	// Before the first coordinator nothing is recorded, and all nodes would ask at once.
+	_, term := g.GetTopology().GetCoordinator()
+	if err := g.checker.runRounds(ctx, !isNewNode || term != 0 || g.isCopy); err != nil {
+		return g.restrictRebuild(err)
+	}
+	g.IsChecking.Store(false)
+	g.Routines.Go(g.checker.recorder.recordProgress)
+	g.Routines.Go(func() {
+		// An acceptance during the node's run must not apply to a later start.
+		for syncutil.Sleep(g.Context, system.RetryInterval) == nil {
+			discardAcceptance(g.Config.Directory)
+		}
+	})
+	g.Routines.Go(func() {
+		if err := g.Config.Directory.WatchPresence(g.Context); err != nil {
+			g.Fail(err)
+		}
+	})
+	return nil
+}
+
+func (g *Guard) bindNewNode(context.Context) error {
+	var joined datadir.Identity
+	err := g.UpdateIdentity(func(stored *datadir.Identity) {
+		stored.ClusterID = g.GetTopology().ClusterID
+		joined = *stored
+	})
+	if err != nil {
+		return err
+	}
+	return g.Config.Directory.Bind(joined)
+}
+
+func (g *Guard) waitForOwnAddress(ctx context.Context) error {
+	for {
+		reason := g.addresses.checkOwnAddress(ctx)
+		if reason == "" || reason == reasonUnreachable && hasAcceptance(g.Config.Directory) {
+			return nil
+		}
+		if err := g.checker.pauseRounds(ctx, wait{reason: reason}); err != nil {
+			return err
+		}
+	}
+}
+
+// restrictRebuild replaces an error that would make the server rejoin as a new node, unless it is at a listed address.
+func (g *Guard) restrictRebuild(err error) error {
+	causesRebuild := errors.Is(err, rollback.ErrOutdatedDisk) || errors.Is(err, system.ErrNotMember)
+	if !causesRebuild || !g.addresses.isMoved() {
+		return err
+	}
+	cause, _, _ := strings.Cut(err.Error(), "\n")
+	return fmt.Errorf("%w, and node %d last ran at another address (%s); to use the copy as another cluster, run `stillpoint node fork --data-dir %s`; "+
+		"to add this server to the cluster, start it on an empty data directory", ErrOutdatedCopy, g.GetID(), cause, g.Config.Directory.GetRootPath())
+}
+
+func (g *Guard) checkExclusion(callErr error) error {
+	if err := g.CheckMembership(g.GetTopology()); err != nil {
+		return err
+	}
+	return g.CheckRefusal(callErr)
+}
+
+// CheckNotWaiting returns what CheckDisk waits for, and what an operator can do about it.
+func (g *Guard) CheckNotWaiting() error {
+	if err := g.checker.waitErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }
 
-// CheckMemberInstance implements membership.InstanceChecker.
-func (g *Guard) CheckMemberInstance(ctx context.Context, address string) error {
-	_, err := g.checkInstance(ctx, address)
-	return err
+// ResolveAddress returns the peer address of id, or "" if it is unknown.
+func (g *Guard) ResolveAddress(id base.NodeID) string { return g.addresses.resolveAddress(id) }
+
+// RecordDivergence makes every later start fail, so that the state is neither used nor erased. cause
+// wraps rollback.ErrDiverged. It returns the error for the operator.
+func (g *Guard) RecordDivergence(cause error) error {
+	evidence, _, _ := strings.Cut(cause.Error(), "\n")
+	return errors.Join(describeDivergence(evidence), g.UpdateIdentity(func(stored *datadir.Identity) { stored.Divergence = evidence }))
 }
 
-// AllowsInvitation implements membership.InstanceChecker.
-func (g *Guard) AllowsInvitation(inviterAddress string, inviterSeeds []string) bool {
-	return g.formerMembership.allowsInvitation(g.Config, inviterAddress, inviterSeeds)
+func describeDivergence(evidence string) error {
+	return fmt.Errorf("%s; keep this data directory, which may hold the only copy of those writes, and follow \"Diverged node\" in docs/runbook.md", evidence)
 }

@@ -3,7 +3,6 @@ package identity
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -23,16 +22,8 @@ func newHandOverError(generation base.Generation) error {
 	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
 }
 
-// errRemovedInMissedFork stops a node, but leaves its data directory unchanged.
-var errRemovedInMissedFork = fmt.Errorf("%w after that had started at new addresses without it; such a cluster may be a copy, so the node keeps its data directory unchanged", system.ErrRemoved)
-
-// newExitForkError tells a removed node the result of findExitFork.
-func newExitForkError(forkID uint64) error {
-	return base.NewError(fmt.Sprint("left_in_fork_", forkID), fmt.Sprintf("it has left in fork %d", forkID))
-}
-
 func newRemovalError(current *topology.Topology, node base.NodeID) error {
-	return fmt.Errorf("%w, %w, and %w: %w", newExclusionError(node), newExitForkError(findExitFork(current, node)), newHandOverError(current.Generation), system.ErrRemoved)
+	return fmt.Errorf("%w, and %w: %w", newExclusionError(node), newHandOverError(current.Generation), system.ErrRemoved)
 }
 
 // CheckMembership returns an error unless current lists this node.
@@ -60,13 +51,10 @@ func (g *Guard) recordRemoval(current *topology.Topology) error {
 // CheckRefusal returns ErrLost or ErrRemoved if callErr shows that the cluster has excluded this node,
 // and otherwise nil. It must follow Attach.
 func (g *Guard) CheckRefusal(callErr error) error {
-	if refusal := g.seedRefusal.Load(); refusal != nil {
+	if refusal := g.addresses.refusal.Load(); refusal != nil {
 		callErr = errors.Join(callErr, *refusal)
 	}
 	switch {
-	case errors.Is(callErr, errRemovedInMissedFork):
-		g.Logger.Warn(errRemovedInMissedFork.Error())
-		return errRemovedInMissedFork
 	case callErr == nil || !errors.Is(callErr, newExclusionError(g.GetID())):
 		return nil
 	case errors.Is(callErr, system.ErrRemoved):
@@ -90,7 +78,7 @@ func (g *Guard) markAsRemoved(isHandedOver func(base.Generation) bool) error {
 
 // IsHandedOver reports whether the removed node of directory has handed over all of its replicas.
 func IsHandedOver(directory *datadir.Directory) bool {
-	_, err := os.Stat(directory.GetPath(handedOverName))
+	_, err := directory.GetFileSystem().Stat(directory.GetPath(handedOverName))
 	return err == nil
 }
 
@@ -104,14 +92,15 @@ func EraseHandedOverData(directory *datadir.Directory) error {
 	if err != nil || !identity.IsRemoved {
 		return err
 	}
+	fileSystem := directory.GetFileSystem()
 	// The directories stay, because their absence counts as damage.
 	for _, path := range [...]string{directory.GetLogPath(), directory.GetEnginePath()} {
-		entries, readErr := os.ReadDir(path)
+		entries, readErr := fileSystem.List(path)
 		err = errors.Join(err, readErr)
 		for _, entry := range entries {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+			err = errors.Join(err, fileSystem.RemoveAll(filepath.Join(path, entry)))
 		}
-		err = errors.Join(err, durable.SyncAndClose(os.Open(path)))
+		err = errors.Join(err, durable.SyncAndClose(fileSystem.OpenDir(path)))
 	}
 	return err
 }

@@ -28,7 +28,6 @@ const (
 	// exceeds the interval at which servers retry their join addresses.
 	settleTime           = 1200 * time.Millisecond
 	discoveryConcurrency = 32
-	clusterIDLength      = 12
 )
 
 var foundMethod = transport.Method[InitRequest, InitResult]{Name: "cluster.found"}
@@ -93,7 +92,7 @@ func (j *Joiner) initialize(ctx context.Context, request InitRequest, canForward
 			request.NodeCount = len(servers)
 			return foundMethod.CallAddress(ctx, j.Transport, founder.PeerAddress, request)
 		}
-		clusterID = strings.ToLower(rand.Text()[:clusterIDLength])
+		clusterID = strings.ToLower(rand.Text()[:system.ClusterIDLength])
 		if err := j.adoptTopology(buildFirstTopology(clusterID, servers, request)); err != nil {
 			return InitResult{}, err
 		}

@@ -30,15 +30,14 @@ const (
 type Inviter struct {
 	*system.Node
 	gossiper *system.Gossiper
-	instance InstanceChecker
 	// Each ring uses only its element of invitationTimes, and only ring 0 uses seedInvitationTime.
 	invitationTimes    [system.RingCount]time.Time
 	seedInvitationTime time.Time
 }
 
 // NewInviter returns the Inviter for the rings of gossiper.
-func NewInviter(gossiper *system.Gossiper, instance InstanceChecker) *Inviter {
-	return &Inviter{Node: gossiper.Node, gossiper: gossiper, instance: instance}
+func NewInviter(gossiper *system.Gossiper) *Inviter {
+	return &Inviter{Node: gossiper.Node, gossiper: gossiper}
 }
 
 // SendDueInvitations is a system.Gossiper.VisitRing.
@@ -77,9 +76,6 @@ func hasLostAllSeeds(current *topology.Topology, seeds []string) bool {
 }
 
 func (i *Inviter) inviteServers(addresses []string) {
-	if i.instance.CheckSettled() != nil {
-		return
-	}
 	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxInvitationCount)] {
 		i.Routines.Go(func() {
 			// The address is usually silent.
@@ -112,8 +108,6 @@ func (j *Joiner) receiveInvitation(request describeRequest) {
 		return seed != j.Config.Endpoint.PeerAddress && !slices.Contains(request.Seeds, seed)
 	})
 	switch clusterID := newRegistration(j.Node).ClusterID; {
-	case len(j.Quarantine) > 0 && clusterID == request.ClusterID && !j.instance.AllowsInvitation(request.InviterAddress, request.Seeds):
-		// The quarantined state may belong to a copy of the inviting cluster, which has the same id.
 	case clusterID == request.ClusterID, clusterID == "" && j.namesCluster() && slices.Equal(seeds, request.Seeds):
 		j.inviterAddress = request.InviterAddress
 		j.invitations.Notify()

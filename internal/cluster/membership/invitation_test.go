@@ -7,22 +7,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
-type invitationVerdict struct {
-	InstanceChecker
-	isAllowed bool
-}
-
-func (v invitationVerdict) AllowsInvitation(string, []string) bool { return v.isAllowed }
-
-func TestQuarantinedServerFollowsOnlyAllowedInvitations(t *testing.T) {
-	for _, isAllowed := range []bool{false, true} {
-		for _, clusterFlag := range []string{"", "cluster"} {
-			node := &system.Node{Config: system.Config{ClusterID: clusterFlag}, Quarantine: []datadir.QuarantinedState{{Identity: datadir.Identity{ClusterID: "cluster"}}}}
-			joiner := NewJoiner(node, invitationVerdict{isAllowed: isAllowed}, nil)
-			joiner.receiveInvitation(describeRequest{InviterAddress: "host:2", ClusterID: "cluster"})
-			if isFollowed := joiner.inviterAddress != ""; isFollowed != isAllowed {
-				t.Errorf("with --cluster %q, isFollowed = %t, expected %t", clusterFlag, isFollowed, isAllowed)
-			}
+func TestQuarantinedServerOfAForkIgnoresTheInvitationOfItsOriginal(t *testing.T) {
+	for inviterID, expected := range map[string]bool{"original": false, "fork": true} {
+		state := datadir.QuarantinedState{Identity: datadir.Identity{ClusterID: "original", ForkClusterID: "fork"}}
+		joiner := NewJoiner(&system.Node{Quarantine: []datadir.QuarantinedState{state}}, nil)
+		joiner.receiveInvitation(describeRequest{InviterAddress: "host:2", ClusterID: inviterID, Seeds: joiner.Config.ListSeeds()})
+		if isFollowed := joiner.inviterAddress != ""; isFollowed != expected {
+			t.Errorf("the invitation of %s is followed: %t, expected %t", inviterID, isFollowed, expected)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -55,28 +54,10 @@ type Description struct {
 	AnnouncedAddresses []string
 }
 
-// ErrOtherInstance refuses a server that has the id of this node's cluster, but may not belong to it.
-var ErrOtherInstance = errors.New("the server may belong to another instance of the cluster, such as a copy or its original")
-
-// InstanceChecker tells this node's instance of the cluster from copies of it.
-type InstanceChecker interface {
-	// CheckSettled fails while the topology may list the servers of another instance. The node then admits and invites no server.
-	CheckSettled() error
-	// CheckSeedInstance fails if a server without a cluster must not join through address.
-	CheckSeedInstance(ctx context.Context, address string) error
-	// CheckMemberInstance fails if a member must not take a topology from address.
-	CheckMemberInstance(ctx context.Context, address string) error
-	// AllowsInvitation reports whether an inviter belongs to the same instance as this server's quarantined state.
-	AllowsInvitation(inviterAddress string, inviterSeeds []string) bool
-	// FinishRegistration follows the first registration of this process, and sets IsRegistered.
-	FinishRegistration()
-}
-
 // Joiner makes a server a member of a cluster, and admits other servers.
 type Joiner struct {
 	*system.Node
-	instance InstanceChecker
-	prober   *health.Prober
+	prober *health.Prober
 	// unlistedInviter holds the result of the last recordInviter that had one.
 	unlistedInviter atomic.Pointer[unlistedInviter]
 	openTime        time.Time
@@ -94,8 +75,8 @@ type Joiner struct {
 }
 
 // NewJoiner returns the Joiner of node.
-func NewJoiner(node *system.Node, instance InstanceChecker, prober *health.Prober) *Joiner {
-	return &Joiner{Node: node, instance: instance, prober: prober, openTime: time.Now()}
+func NewJoiner(node *system.Node, prober *health.Prober) *Joiner {
+	return &Joiner{Node: node, prober: prober, openTime: time.Now()}
 }
 
 // Listen serves the calls with which servers form and join a cluster.
@@ -134,14 +115,15 @@ func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
 // cluster that one of them belongs to.
 func (j *Joiner) joinThrough(ctx context.Context, joinMutex *sync.Mutex, getAddress func() string) {
 	var lastMessage string
-	for delay := 50 * time.Millisecond; ctx.Err() == nil; delay = min(2*delay, system.RetryInterval) {
+	for attempt, delay := 0, 50*time.Millisecond; ctx.Err() == nil; attempt, delay = attempt+1, min(2*delay, system.RetryInterval) {
 		invited := j.invitations.Changes()
 		if address := getAddress(); address != "" && address != j.Config.Endpoint.PeerAddress {
-			err := j.tryJoin(ctx, joinMutex, address)
+			servers := j.Transport.ExpandAddress(ctx, address)
+			err := j.tryJoin(ctx, joinMutex, servers[attempt%len(servers)])
 			if err == nil {
 				continue
 			}
-			if (delay == system.RetryInterval || errors.Is(err, ErrOtherInstance)) && err.Error() != lastMessage && ctx.Err() == nil {
+			if delay == system.RetryInterval && err.Error() != lastMessage && ctx.Err() == nil {
 				lastMessage = err.Error()
 				j.Logger.Warn("cannot join yet", "address", address, "error", err)
 			}
@@ -166,9 +148,6 @@ func (j *Joiner) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 	if j.GetTopology() != nil {
 		<-ctx.Done()
 		return nil
-	}
-	if err := j.instance.CheckSeedInstance(ctx, address); err != nil {
-		return err
 	}
 	request := newRegistration(j.Node)
 	request.IsMember = !j.namesCluster() // The callee then does not add the server.
@@ -259,9 +238,6 @@ func (j *Joiner) handleDescribe(_ context.Context, from base.NodeID, request des
 // handleJoin admits a server. One that the topology already lists needs no coordinator, which
 // lets the first members join before the system group exists.
 func (j *Joiner) handleJoin(ctx context.Context, _ base.NodeID, request registration) ([]byte, error) {
-	if err := j.instance.CheckSettled(); err != nil {
-		return nil, err
-	}
 	current := j.GetTopology()
 	if current == nil {
 		return nil, system.ErrNotInitialized

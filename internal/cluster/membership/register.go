@@ -45,7 +45,7 @@ func newRegistration(n *system.Node) registration {
 	request := registration{Endpoint: n.Config.Endpoint, Incarnation: n.Incarnation, IsMember: n.GetID() != 0, CertificateID: n.GetCertificateID(), ClusterID: n.Config.ClusterID}
 	for _, state := range n.Quarantine {
 		request.ReplacedTokens = append(request.ReplacedTokens, state.Identity.Token)
-		request.ClusterID = cmp.Or(request.ClusterID, state.Identity.ClusterID)
+		request.ClusterID = cmp.Or(request.ClusterID, state.Identity.GetClusterID())
 	}
 	return request
 }
@@ -147,8 +147,10 @@ func applyRegistration(editor *topology.Editor, request registration, now time.T
 	// has probably moved too. Otherwise it has lost its data directory.
 	hasMoved := known != nil && known.PeerAddress != request.Endpoint.PeerAddress
 	for _, other := range editor.Nodes {
-		isQuarantined := slices.Contains(request.ReplacedTokens, other.Token)
-		if other.ID == id || other.PeerAddress != request.Endpoint.PeerAddress && !isQuarantined {
+		hasSameAddress := other.PeerAddress == request.Endpoint.PeerAddress
+		// While the node runs elsewhere, the quarantined state is that of a copy.
+		isQuarantined := slices.Contains(request.ReplacedTokens, other.Token) && (hasSameAddress || other.IsDown)
+		if other.ID == id || !hasSameAddress && !isQuarantined {
 			continue
 		}
 		if known == nil && !isQuarantined {
@@ -181,12 +183,12 @@ func (j *Joiner) RegisterSelf() bool {
 	ctx, cancel := context.WithTimeout(j.Context, 16*system.ComputeSpread(j.GetTopology()))
 	j.WaitForNewTerm(ctx, 0, 0)
 	cancel()
-	for attempt := 0; syncutil.Sleep(j.Context, rand.N(system.ComputeSpread(j.GetTopology()))) == nil; attempt++ {
+	for syncutil.Sleep(j.Context, rand.N(system.ComputeSpread(j.GetTopology()))) == nil {
 		ctx, cancel := context.WithTimeout(j.Context, system.ComputeRetryTimeout(j.GetTopology()))
 		result, err := j.register(ctx, newRegistration(j.Node))
 		cancel()
 		if err == nil {
-			j.instance.FinishRegistration()
+			j.IsRegistered.Store(true)
 			err = j.Host.CheckLogSequence(result.LogSequence)
 			if err != nil {
 				j.Fail(err)
@@ -195,24 +197,9 @@ func (j *Joiner) RegisterSelf() bool {
 		}
 		if j.Context.Err() == nil {
 			j.Logger.Warn("cannot reach the coordinator", "error", err)
-			j.refreshFromJoinAddress(attempt)
 		}
 	}
 	return false
-}
-
-// refreshFromJoinAddress fetches the topology through --join, for a node that was absent for so
-// long that none of the nodes in its cache remains.
-func (j *Joiner) refreshFromJoinAddress(attempt int) {
-	if len(j.Config.JoinAddresses) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(j.Context, system.CallTimeout)
-	defer cancel()
-	address := j.Config.JoinAddresses[attempt%len(j.Config.JoinAddresses)]
-	if j.instance.CheckMemberInstance(ctx, address) == nil {
-		_ = j.PollAddress(ctx, address) // The next attempt reports what remains wrong.
-	}
 }
 
 // RegisterAgain marks this node as up, with its current certificate.

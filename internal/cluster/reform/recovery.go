@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -27,20 +26,10 @@ const absenceTimeout = txn.AbandonmentTimeout + time.Second
 
 const absenceProbeInterval = 500 * time.Millisecond
 
-// SeparationChecker finds running members that do not answer calls by their id, and so would seem lost.
-type SeparationChecker interface {
-	ResolveAddress(id base.NodeID) string
-	// CheckNodeStopped fails if node is such a member at address.
-	CheckNodeStopped(ctx context.Context, node *topology.Node, address string) error
-	// CheckSeparatedNodes fails if this node has recently heard of such a member of current.
-	CheckSeparatedNodes(ctx context.Context, current *topology.Topology) error
-}
-
 // Service is one node's part in the re-forming of groups.
 type Service struct {
 	*system.Node
-	Prober     *health.Prober
-	Separation SeparationChecker
+	Prober *health.Prober
 	// CheckInviter fails if current lacks a running member that has invited this node.
 	CheckInviter func(ctx context.Context, current *topology.Topology) error
 	// ListLocalLogs describes the replicas of this node.
@@ -124,9 +113,6 @@ func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVe
 			return inventory{}, err
 		}
 	}
-	if err := s.Separation.CheckSeparatedNodes(ctx, current); err != nil {
-		return inventory{}, err
-	}
 	logs, err := s.ListLocalLogs(current)
 	return inventory{Delta: current.EncodeDelta(knownVersion), Logs: logs}, err
 }
@@ -138,11 +124,7 @@ func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog
 	var probes sync.WaitGroup
 	var present []base.NodeID
 	current := s.GetTopology()
-	refusals := make([]error, len(current.Nodes))
-	for index, node := range current.Nodes {
-		probes.Go(func() {
-			refusals[index] = s.Separation.CheckNodeStopped(ctx, node, s.Separation.ResolveAddress(node.ID))
-		})
+	for _, node := range current.Nodes {
 		probes.Go(func() {
 			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
 				if isDirect, isIndirect := s.Prober.ProbeNode(ctx, node.ID, system.CallTimeout, system.CallTimeout); isDirect || isIndirect {
@@ -158,11 +140,6 @@ func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog
 		})
 	}
 	probes.Wait()
-	for index, node := range current.Nodes {
-		if refusals[index] != nil && !slices.Contains(present, node.ID) {
-			return nil, refusals[index]
-		}
-	}
 	logs := make(map[base.NodeID][]ReplicaLog)
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()

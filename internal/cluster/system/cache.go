@@ -80,6 +80,7 @@ func ReadCachedTopology(directory *datadir.Directory, identity datadir.Identity)
 	if err != nil {
 		return nil, 0, fmt.Errorf("load cached topology: %w", err)
 	}
+	cached = cached.ConvertToFork(identity.ForkClusterID)
 	self := cached.FindToken(identity.Token)
 	if self == nil {
 		return cached, 0, ErrNotMember

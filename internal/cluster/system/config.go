@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -8,11 +9,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
+
+// ClusterIDLength is the number of characters in a cluster id.
+const ClusterIDLength = 12
 
 // Config configures a Node.
 type Config struct {
@@ -23,6 +29,8 @@ type Config struct {
 	JoinAddresses []string
 	// ClusterID, if set, is the only cluster that the server may belong to.
 	ClusterID string
+	// DeploymentName is that of the flag, and may be empty.
+	DeploymentName string
 	// Certificates is nil without TLS.
 	Certificates *auth.Certificates
 	// RebuildDelay is how long a node stays down before this node, as coordinator, rebuilds its replicas.
@@ -30,7 +38,11 @@ type Config struct {
 	// OpenRepositoryDriver, if set, replaces driver.OpenWithAccount.
 	OpenRepositoryDriver driver.OpenFunc
 	Logger               *slog.Logger
+	Metrics              prometheus.Registerer
 }
+
+// GetDeploymentName returns the only name under which this server may use a data directory.
+func (c Config) GetDeploymentName() string { return cmp.Or(c.DeploymentName, c.Endpoint.PeerAddress) }
 
 // ListSeeds returns the sorted join addresses. A server without any is its own seed.
 func (c Config) ListSeeds() []string {

@@ -85,7 +85,14 @@ func (c *Coordinator) runTerm(beginTerm func(*Coordinator) error) error {
 		return err
 	}
 	claim := systemCommand{MinTerm: current.GetShard(topology.SystemShard).RecoveryTerm}
-	// Only init and the recovery of the system group write a topology outside it.
+	if stored.Version > 0 && stored.ClusterID != current.ClusterID {
+		claim.ForkClusterID, claim.Deletes = current.ClusterID, []string{formerRepositoriesKey}
+	}
+	isFirstAfterCopy := n.HasCopiedDisk.Load() && !n.IsRegistered.Load()
+	if claim.ForkClusterID != "" || isFirstAfterCopy {
+		current = n.supersedeLaterCopies(current, claim.ForkClusterID != "")
+	}
+	// Only that, init and the recovery of the system group write a topology outside it.
 	if stored.Version < current.Version {
 		claim.Delta = current.EncodeDelta(0)
 	}
@@ -94,6 +101,7 @@ func (c *Coordinator) runTerm(beginTerm func(*Coordinator) error) error {
 		return err
 	}
 	c.term = reply.Term
+	n.HasCopiedDisk.Store(false)
 	if err := beginTerm(c); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type Node struct {
 	Incarnation uint64
 	// IsChecking is set until the disk has passed its checks. Meanwhile the topology is not gossiped.
 	IsChecking atomic.Bool
+	// HasCopiedDisk is set from a start on a disk that was copied, forked or accepted, until this node's first term as coordinator.
+	HasCopiedDisk atomic.Bool
 	// IsRegistered is set once a coordinator has accepted this process.
 	IsRegistered atomic.Bool
 
@@ -54,7 +57,7 @@ type Node struct {
 
 // NewNode returns a node without a topology.
 func NewNode(config Config, identity datadir.Identity, quarantine []datadir.QuarantinedState) *Node {
-	config.Endpoint.Token, config.Endpoint.MaxClusterVersion = identity.Token, base.MaxClusterVersion
+	config.Endpoint.Token, config.Endpoint.MaxClusterVersion = identity.Token, cmp.Or(config.Endpoint.MaxClusterVersion, base.MaxClusterVersion)
 	n := &Node{Config: config, Logger: config.Logger, Identity: identity, Quarantine: quarantine, Incarnation: rand.Uint64(), failures: make(chan error, 1)}
 	n.Witness.OpenDriver = config.OpenRepositoryDriver
 	n.Context, n.cancel = context.WithCancel(context.Background())

@@ -36,6 +36,8 @@ type systemCommand struct {
 	Deletes    []string    `json:",omitempty"`
 	// Delta must turn the stored topology into the next version, or be the first version.
 	Delta []byte `json:",omitempty"`
+	// ForkClusterID is set if Delta is the first one of a fork.
+	ForkClusterID string `json:",omitempty"`
 }
 
 // decodeSystemCommand refuses what it cannot interpret, because other replicas may apply it. The log
@@ -70,7 +72,7 @@ type systemStateMachine struct {
 func (n *Node) OpenStateMachine(reader storage.Reader) (multiraft.StateMachine, error) {
 	return openSystemStateMachine(reader, func(committed *topology.Topology) {
 		if version := n.GetTopology().Version; committed.Version > version {
-			if err := n.MergeTopology(committed.EncodeDelta(version), nil); err != nil {
+			if err := n.MergeTopology(committed.ConvertToFork(n.GetTopology().ClusterID).EncodeDelta(version), nil); err != nil {
 				n.Fail(fmt.Errorf("merge the system group's topology: %w", err))
 			}
 		}
@@ -121,8 +123,9 @@ func (s *systemStateMachine) applyCommand(writer storage.Writer, command systemC
 	}
 	if command.Delta != nil {
 		// Only a deposed coordinator sends a delta that does not follow the stored version.
-		next, err := s.topology.ApplyDelta(command.Delta)
-		if errors.Is(err, topology.ErrDeltaGap) || err == nil && next == s.topology {
+		previous := s.topology.ConvertToFork(command.ForkClusterID)
+		next, err := previous.ApplyDelta(command.Delta)
+		if errors.Is(err, topology.ErrDeltaGap) || err == nil && next == previous {
 			return systemReply{}, nil
 		}
 		if err != nil {

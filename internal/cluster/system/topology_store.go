@@ -16,11 +16,6 @@ import (
 
 // topologyStore holds the latest topology that this node knows, and its cache file.
 type topologyStore struct {
-	// CheckSuccessor, if set, can refuse the result of a delta in MergeTopology.
-	CheckSuccessor func(next *topology.Topology) error
-	// MustSave, if set, reports whether next must be durable before it replaces previous.
-	MustSave func(previous, next *topology.Topology) bool
-
 	directory *datadir.Directory
 	id        atomic.Uint32
 	topology  atomic.Pointer[topology.Topology]
@@ -38,8 +33,11 @@ func (s *topologyStore) LoadTopology(directory *datadir.Directory, identity data
 	s.id.Store(uint32(self))
 	s.topology.Store(cached)
 	s.directory, s.savedTopology = directory, cached
-	if err != nil || cached == nil {
+	switch {
+	case err != nil || cached == nil:
 		return err
+	case identity.ForkClusterID != "":
+		return directory.SaveTopology(EncodeTopology(cached)) // The file may still be the original's.
 	}
 	return upgradeCache(directory, cached)
 }
@@ -70,9 +68,6 @@ func (s *topologyStore) MergeTopology(delta, leaders []byte) error {
 	next := s.GetTopology()
 	if len(delta) > 0 {
 		next, err = next.ApplyDelta(delta)
-		if err == nil && s.CheckSuccessor != nil {
-			err = s.CheckSuccessor(next)
-		}
 		if err != nil {
 			return err
 		}
@@ -83,9 +78,10 @@ func (s *topologyStore) MergeTopology(delta, leaders []byte) error {
 
 // storeTopology publishes next. The caller holds topologyMutex.
 func (s *topologyStore) storeTopology(next *topology.Topology) {
-	if previous := s.GetTopology(); previous != nil && s.mustSaveBeforeUse(previous, next) {
+	// The cache makes an older release refuse the data directory, so it precedes any use of a higher cluster version.
+	if previous := s.GetTopology(); previous != nil && next.ClusterVersion > previous.ClusterVersion {
 		if err := s.SaveVersion(next); err != nil {
-			slog.Error("cannot adopt the cluster version or the relocation", "version", next.ClusterVersion, "error", err)
+			slog.Error("cannot adopt the cluster version", "version", next.ClusterVersion, "error", err)
 			return // The next poll delivers it again.
 		}
 	}
@@ -137,11 +133,6 @@ func (s *topologyStore) HasObsoleteWitness(current *topology.Topology) bool {
 
 // SaveTopology makes the current topology survive a restart.
 func (s *topologyStore) SaveTopology() error { return s.SaveVersion(s.GetTopology()) }
-
-// mustSaveBeforeUse holds for a higher cluster version, because the cache is what makes an older release refuse the data directory.
-func (s *topologyStore) mustSaveBeforeUse(previous, next *topology.Topology) bool {
-	return next.ClusterVersion > previous.ClusterVersion || s.MustSave != nil && s.MustSave(previous, next)
-}
 
 // SetID sets the result of GetID.
 func (s *topologyStore) SetID(id base.NodeID) { s.id.Store(uint32(id)) }

@@ -37,6 +37,22 @@ func (t *Topology) Edit() *Editor {
 	return &Editor{Topology: &next}
 }
 
+// ConvertToFork returns the same version of t for the copy with clusterID, which knows neither the repository nor any
+// address or leader of the original. It returns t itself if clusterID is empty or that of t.
+func (t *Topology) ConvertToFork(clusterID string) *Topology {
+	if clusterID == "" || clusterID == t.ClusterID {
+		return t
+	}
+	fork := t.Edit().Topology
+	fork.ClusterID, fork.Version, fork.RepositoryURL, fork.leaders = clusterID, t.Version, "", leaderTable{}
+	for index, original := range fork.Nodes {
+		node := *original
+		node.ClientAddress, node.PeerAddress, node.AdminAddress = "", "", ""
+		fork.Nodes[index] = &node
+	}
+	return fork
+}
+
 // SkipVersions adds count to the version and marks every entry as changed, so that a delta also replaces
 // a topology of another history with one of the skipped versions.
 func (e *Editor) SkipVersions(count uint64) {

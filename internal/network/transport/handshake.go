@@ -57,12 +57,6 @@ type handshakeRequest struct {
 	from      base.NodeID
 	to        base.NodeID // 0 accepts any node
 	method    string
-	// address is the caller's advertised peer address. It is an optional suffix, which release 0.2 neither sends nor reads.
-	address string
-	// mayBeCopy is the result of the caller's Options.MayBeCopy. It is an optional byte after address.
-	mayBeCopy bool
-	// forkID is the result of the caller's Options.GetForkID. It follows that byte.
-	forkID uint64
 }
 
 type handshakeStatus uint8
@@ -80,14 +74,10 @@ var errOtherNode = errors.New("the address does not belong to the expected node"
 func (r handshakeRequest) encode(versions versionRange) []byte {
 	body := base.AppendBytes(append(versions.encode(), byte(r.purpose), byte(r.lane)), []byte(r.clusterID))
 	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
-	if body = base.AppendBytes(body, []byte(r.method)); r.address != "" {
-		if body = base.AppendBytes(body, []byte(r.address)); r.mayBeCopy {
-			body = binary.AppendUvarint(append(body, 1), r.forkID)
-		}
-	}
-	return body
+	return base.AppendBytes(body, []byte(r.method))
 }
 
+// decodeHandshakeRequest ignores what follows the method, where release 0.2.1 has optional fields.
 func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeRequest, error) {
 	decoder := base.NewDecoder(body)
 	versions.checkPeer(&decoder)
@@ -98,13 +88,6 @@ func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeReques
 		from:      base.NodeID(decoder.ReadUvarint()),
 		to:        base.NodeID(decoder.ReadUvarint()),
 		method:    string(decoder.ReadBytes()),
-	}
-	if decoder.Len() > 0 {
-		request.address = string(decoder.ReadBytes())
-		request.mayBeCopy = request.address != "" && decoder.Len() > 0 && decoder.ReadUint8() == 1
-	}
-	if request.mayBeCopy && decoder.Len() > 0 {
-		request.forkID = decoder.ReadUvarint()
 	}
 	if request.purpose > purposeProbe {
 		decoder.FailUnknown("handshake purpose", uint64(request.purpose))
@@ -175,13 +158,7 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	case request.purpose == purposeStream && !hasStreamHandler:
 		status = statusUnknownMethod
 	default:
-		// A node of another instance of the cluster must not learn of an exclusion, which it would take for its own.
-		if request.to != 0 && request.address != "" && t.options.CheckCaller != nil && (request.mayBeCopy || t.options.MayBeCopy()) {
-			err = t.options.CheckCaller(request.from, request.address, request.forkID)
-		}
-		if err == nil {
-			err = t.admitConnection(connection)
-		}
+		err = t.admitConnection(connection)
 		if err != nil {
 			status = statusRefused
 		}
@@ -190,8 +167,6 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	if err != nil {
 		reason, _ := json.Marshal(newRemoteError(err)) // It holds only strings.
 		response = append(response, reason...)
-	} else if status == statusAccepted && request.mayBeCopy && t.options.CheckCaller != nil {
-		response = binary.AppendUvarint(response, t.options.GetForkID())
 	}
 	writeErr := writeHandshake(connection, response)
 	_ = socket.SetDeadline(time.Time{})
@@ -227,9 +202,6 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte)
 func (t *Transport) dialAddress(ctx context.Context, address string, request handshakeRequest) (*connection, error) {
 	self := t.identity.Load()
 	request.clusterID, request.from = self.clusterID, self.node
-	if t.options.CheckCaller != nil {
-		request.address, request.mayBeCopy, request.forkID = t.options.AdvertisedAddress, t.options.MayBeCopy(), t.options.GetForkID()
-	}
 	if t.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)
 	}
@@ -240,16 +212,15 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	socket := t.newSocket(raw)
 	connection := &connection{Conn: socket, socket: socket}
 	host, _, _ := net.SplitHostPort(address)
+	if name, isExpanded := t.hostNames.Load(address); isExpanded && request.to == 0 {
+		host = name.(string)
+	}
 	if config := t.options.Certificates.NewPeerConfig(host); config != nil {
 		connection.Conn, connection.authorities, connection.handshakeTime = tls.Client(socket, config), config.RootCAs, time.Now()
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	stopWatching := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	suffix, err := connection.requestHandshake(request, t.getVersions())
-	// An earlier build does not send its fork id.
-	if forkID, length := binary.Uvarint(suffix); err == nil && length > 0 && request.to != 0 && request.mayBeCopy {
-		err = t.options.CheckCallee(request.to, forkID)
-	}
+	err = connection.requestHandshake(request, t.getVersions())
 	if err == nil {
 		err = t.admitConnection(connection)
 	}
@@ -264,24 +235,23 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	return connection, nil
 }
 
-// requestHandshake returns what follows the node id in the response.
-func (c *connection) requestHandshake(request handshakeRequest, versions versionRange) (suffix []byte, err error) {
+func (c *connection) requestHandshake(request handshakeRequest, versions versionRange) error {
 	if err := writeHandshake(c, request.encode(versions)); err != nil {
-		return nil, err
+		return err
 	}
 	body, err := readHandshake(c)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(body) == 0 {
-		return nil, errors.New("the peer refused the handshake; check that both nodes have TLS on or off")
+		return errors.New("the peer refused the handshake; check that both nodes have TLS on or off")
 	}
 	decoder := base.NewDecoder(body)
 	versions.checkPeer(&decoder)
 	status := handshakeStatus(decoder.ReadUint8())
 	c.peer = base.NodeID(decoder.ReadUvarint())
-	suffix = decoder.ReadRest()
-	return suffix, errors.Join(decoder.Err(), request.describeRefusal(status, suffix))
+	reason := decoder.ReadRest()
+	return errors.Join(decoder.Err(), request.describeRefusal(status, reason))
 }
 
 // isPeerGone reports whether err shows that no process serves the other end. A process that is

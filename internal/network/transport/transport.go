@@ -56,6 +56,8 @@ var ErrIncompatibleVersion = errors.New("the nodes run incompatible releases")
 type Options struct {
 	// Dial returns a *net.TCPConn or a MemoryConn. The default is that of net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// LookupHost, unless nil, returns the IP addresses of a host name for ExpandAddress.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// Resolve returns the peer address of a node, or "" if it is unknown. It is called before each dial.
 	Resolve func(base.NodeID) string
 	// Certificates turns on mutual TLS if it is not nil.
@@ -63,14 +65,6 @@ type Options struct {
 	// CheckPeer, unless nil, is called by both ends of each handshake and by RecheckPeers. An error
 	// refuses the peer. node is 0 for a peer without an id, and certificate is nil without TLS.
 	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
-	// CheckCaller, unless nil, can refuse a node that connects to this one by its id, if MayBeCopy holds for either
-	// of them. address and forkID are that node's AdvertisedAddress and GetForkID.
-	CheckCaller func(node base.NodeID, address string, forkID uint64) error
-	// CheckCallee can refuse a node that this one calls by its id while MayBeCopy holds. It is set if CheckCaller is.
-	CheckCallee       func(node base.NodeID, forkID uint64) error
-	GetForkID         func() uint64
-	MayBeCopy         func() bool
-	AdvertisedAddress string
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
 	IdleTimeout time.Duration
 	// maxHandshakeCount lets a test replace computeHandshakeLimit.
@@ -99,6 +93,7 @@ type Transport struct {
 	links          sync.Map // linkKey to *link
 	streamHandlers sync.Map // method name to StreamHandler
 	callHandlers   sync.Map // method name to callHandler
+	hostNames      sync.Map // result of ExpandAddress to the host name that its certificate must have
 	poller         *poller
 	callClient     atomic.Pointer[http.Transport]
 	callListener   *connectionQueue

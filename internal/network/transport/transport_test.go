@@ -359,7 +359,7 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 		}
 		stream, err := tls.Dial("tcp", callee.GetAddress(), config)
 		if err == nil {
-			_, err = (&connection{Conn: stream}).requestHandshake(handshakeRequest{purpose: purposeCall}, testVersions)
+			err = (&connection{Conn: stream}).requestHandshake(handshakeRequest{purpose: purposeCall}, testVersions)
 			_ = stream.Close()
 		}
 		if (err == nil) != (name == "own CA") {
@@ -370,7 +370,7 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method", "host:1", true, 7}.encode(testVersions))
+	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method"}.encode(testVersions))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body, err := readHandshake(bytes.NewReader(data))

@@ -2,8 +2,7 @@
 // because its files or its volume were replaced by an earlier copy.
 //
 // A History numbers the frames of the Raft log, and peers remember the highest number that they
-// saw. Origin tells whether files were copied. Before a node votes or answers, a Checker compares
-// its disk with enough peers to be sure that one of them would know of a lost write.
+// saw. CheckOrigin tells whether files were copied. Package identity uses both before a node votes or answers.
 package rollback
 
 import (

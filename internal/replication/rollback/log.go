@@ -22,19 +22,3 @@ type Contacts struct {
 	// IsRecorded is unset for an empty log and for a log of release 0.1.
 	IsRecorded bool
 }
-
-// Log is the evidence that the Raft log offers. *multiraft.Host implements it.
-type Log interface {
-	// GetHistory returns a copy of the log's history.
-	GetHistory() History
-	// GetSeenSequence returns the highest log sequence that node has reported to this one.
-	GetSeenSequence(node base.NodeID) uint64
-	// ListSeenSequences returns GetSeenSequence of every node that has reported one.
-	ListSeenSequences() map[base.NodeID]uint64
-	GetContacts() Contacts
-	// SetContacts names the peers that count as in contact when replication starts.
-	SetContacts(nodes []base.NodeID)
-	ListLastCommitted() []EntryID
-	FindNearestCommitted(entries []EntryID) []EntryID
-	CheckCommitted(entries []EntryID, firstTermAfterLoss uint64) error
-}

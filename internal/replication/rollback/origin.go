@@ -21,20 +21,18 @@ import (
 const (
 	originName = "origin"
 	stampName  = "origin.stamp"
-	// acceptanceName is the file with which an operator ends the wait for witnesses.
-	acceptanceName = "accepted"
 )
 
-// CheckOrigin reports whether files of the node's state may have been copied since markAsOriginal.
+// CheckOrigin reports whether files of the node's state may have been copied since MarkAsOriginal.
 // It does not notice a rename, or a rollback of the whole file system or block device. It must
-// precede the opening of the log, and its result stays until a Checker has confirmed the state.
+// precede the opening of the log, and its result stays until the next MarkAsOriginal.
 func CheckOrigin(directory *datadir.Directory) (isCopy bool, err error) {
 	recorded, err := directory.ReadFile(originName)
 	switch {
 	case errors.Is(err, base.ErrCorrupt):
 		return true, nil
 	case errors.Is(err, fs.ErrNotExist), err == nil && string(recorded) == describeFirstReleaseOrigin(directory.GetPath(originName)):
-		return false, markAsOriginal(directory)
+		return false, MarkAsOriginal(directory)
 	case err != nil:
 		return false, err
 	}
@@ -43,7 +41,7 @@ func CheckOrigin(directory *datadir.Directory) (isCopy bool, err error) {
 		return true, nil
 	}
 	if hasRestoredSegment(directory, stamp.Ctim.Nano()) {
-		return true, directory.WriteFile(originName, []byte("2 copy"))
+		return true, MarkAsCopy(directory)
 	}
 	return false, nil
 }
@@ -73,8 +71,8 @@ func describeFirstReleaseOrigin(path string) string {
 	return fmt.Sprintf("1 inode=%d", status.Ino)
 }
 
-// markAsOriginal durably records that the state in directory is the node's own.
-func markAsOriginal(directory *datadir.Directory) error {
+// MarkAsOriginal durably records that the state in directory is the node's own.
+func MarkAsOriginal(directory *datadir.Directory) error {
 	var stamp unix.Stat_t
 	if err := errors.Join(directory.WriteFile(stampName, nil), unix.Stat(directory.GetPath(stampName), &stamp)); err != nil {
 		return err
@@ -82,12 +80,7 @@ func markAsOriginal(directory *datadir.Directory) error {
 	return directory.WriteFile(originName, []byte(describeStamp(&stamp)))
 }
 
-// AcceptDisk makes the server on the data directory at path stop waiting for witnesses: now if it
-// is waiting, or else at its next start. A witness that answers can still prove the disk outdated.
-func AcceptDisk(path string) error {
-	file, err := os.OpenFile(datadir.GetStatePath(path, acceptanceName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return fmt.Errorf("accept the data directory %s: %w", path, err)
-	}
-	return file.Close()
+// MarkAsCopy makes CheckOrigin report a copy until MarkAsOriginal.
+func MarkAsCopy(directory *datadir.Directory) error {
+	return directory.WriteFile(originName, []byte("2 copy"))
 }

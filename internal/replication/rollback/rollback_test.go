@@ -4,13 +4,11 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
@@ -64,34 +62,9 @@ func TestFileLevelRollbackIsRecognized(t *testing.T) {
 			for range 2 {
 				runNode(expected, func() {})
 			}
-			must(t, markAsOriginal(directory))
+			must(t, MarkAsOriginal(directory))
 			runNode(false, func() {})
 		})
-	}
-}
-
-func TestAwaitedWitnesses(t *testing.T) {
-	type testimonies = map[base.NodeID]testimony
-	witnesses := Witnesses{Peers: []base.NodeID{2, 3}, Voters: []base.NodeID{4, 5, 6}, VoterQuorum: 2}
-	onlySecond := Contacts{Nodes: []base.NodeID{2}, IsRecorded: true}
-	for name, test := range map[string]struct {
-		isCopy      bool
-		contacts    Contacts
-		testimonies testimonies
-		expected    []base.NodeID
-	}{
-		"nobody answers":          {false, onlySecond, nil, []base.NodeID{2, 3}},
-		"a contact confirms":      {false, onlySecond, testimonies{2: testimonyConfirmed}, nil},
-		"another peer confirms":   {false, onlySecond, testimonies{3: testimonyConfirmed}, []base.NodeID{2}},
-		"the contact lost writes": {false, onlySecond, testimonies{2: testimonyNoObjection}, []base.NodeID{3}},
-		"quarantined contact":     {false, onlySecond, testimonies{2: testimonyNoObjection, 3: testimonyConfirmed}, nil},
-		"log of release 0.1":      {false, Contacts{}, nil, nil},
-		"copy without voters":     {true, onlySecond, testimonies{2: testimonyConfirmed, 3: testimonyConfirmed, 4: testimonyConfirmed}, []base.NodeID{5, 6}},
-		"copy with a wiped peer":  {true, onlySecond, testimonies{2: testimonyConfirmed, 4: testimonyConfirmed, 5: testimonyConfirmed}, []base.NodeID{3}},
-	} {
-		if awaited := witnesses.listAwaited(test.isCopy, test.contacts, test.testimonies); !slices.Equal(awaited, test.expected) {
-			t.Errorf("%s: awaited = %v, expected %v", name, awaited, test.expected)
-		}
 	}
 }
 
@@ -128,7 +101,7 @@ func TestCrashAfterTheRenameOfASegmentIsNoCopy(t *testing.T) {
 	must(t, err)
 	defer func() { must(t, directory.Close()) }()
 	_, err = directory.LoadIdentity()
-	must(t, errors.Join(err, markAsOriginal(directory)))
+	must(t, errors.Join(err, MarkAsOriginal(directory)))
 	crashed := make(chan struct{})
 	go func() {
 		_, _ = raftlog.Open(directory.GetLogPath(), raftlog.Options{FileSystem: crashingFileSystem{vfs.Default, crashed}}, func([]byte, raftlog.Position) error { return nil })

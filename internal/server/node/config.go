@@ -31,6 +31,8 @@ type Config struct {
 	// ClusterID, if set, is the only cluster that the server may belong to.
 	ClusterID     string
 	DataDirectory string
+	// DeploymentName, or else the advertised peer address, is the only name under which DataDirectory is used.
+	DeploymentName string
 	// ClientAddress, PeerAddress and AdminAddress are the addresses to listen on.
 	ClientAddress, PeerAddress, AdminAddress string
 	// AdvertiseHost replaces the host of all three addresses in the topology.

@@ -17,6 +17,8 @@ import (
 type Environment struct {
 	Listen func(network, address string) (net.Listener, error)
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	// LookupHost may be nil if no name stands for several servers.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// FileSystem holds Config.DataDirectory.
 	FileSystem                vfs.FS
 	OpenRepositoryDriver      driver.OpenFunc
@@ -35,6 +37,7 @@ func NewSystemEnvironment() Environment {
 	return Environment{
 		Listen:                    net.Listen,
 		Dial:                      new(net.Dialer).DialContext,
+		LookupHost:                net.DefaultResolver.LookupHost,
 		FileSystem:                vfs.Default,
 		OpenRepositoryDriver:      driver.OpenWithAccount,
 		CreateRepositoryDirectory: driver.CreateDirectory,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
@@ -28,14 +29,17 @@ func (n *Node) checkReady() error {
 // openMember loads the node's identity.
 func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 	endpoint.Release, endpoint.MountPoint = n.Config.Release, n.Directory.GetMountPoint()
+	endpoint.MaxClusterVersion = n.Config.MaxClusterVersion
 	n.Member, err = cluster.Open(cluster.Config{
-		Directory:     n.Directory,
-		Endpoint:      endpoint,
-		JoinAddresses: n.Config.JoinAddresses,
-		ClusterID:     n.Config.ClusterID,
-		Certificates:  n.Security.Certificates,
-		RebuildDelay:  n.Config.RebuildDelay,
-		Logger:        n.Logger,
+		Directory:      n.Directory,
+		Endpoint:       endpoint,
+		JoinAddresses:  n.Config.JoinAddresses,
+		ClusterID:      n.Config.ClusterID,
+		DeploymentName: strings.TrimSpace(n.Config.DeploymentName),
+		Certificates:   n.Security.Certificates,
+		RebuildDelay:   n.Config.RebuildDelay,
+		Logger:         n.Logger,
+		Metrics:        n.Environment.Metrics,
 
 		OpenRepositoryDriver: n.Config.SnapshotKeys.OpenDriver,
 	})

@@ -16,11 +16,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
-	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
@@ -140,7 +140,7 @@ func Run(ctx context.Context, config Config, environment Environment) error {
 			return errors.Join(err, fmt.Errorf("quarantine the data directory: %w", quarantineErr))
 		}
 		if n.Host != nil {
-			if saveErr := rollback.SaveEvidence(n.Directory.GetStateAt(path), n.Host); saveErr != nil {
+			if saveErr := identity.SaveSeenSequences(n.Directory.GetStateAt(path), n.Host.ListSeenSequences()); saveErr != nil {
 				n.Logger.Warn("the quarantined state cannot confirm the disks of restarting peers", "error", saveErr)
 			}
 		}

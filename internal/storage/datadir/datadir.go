@@ -2,7 +2,8 @@
 // and the quarantine of state that must not be used.
 //
 //	LOCK                  held by the running server
-//	current/identity      format version, join token and cluster id
+//	current/identity      format version, join token, cluster id and deployment name
+//	current/claims        the last start of this node and of its peers
 //	current/origin*       tells the original files from a copy
 //	current/topology      cached topology; present once the node has joined
 //	current/log, engine   Raft log and storage engine, each with a file that names its owner
@@ -31,7 +32,10 @@ import (
 
 const (
 	// Version 2 has the fields of version 1. It keeps release 0.1 from opening the directory.
-	formatVersion  = 2
+	formatVersion = 2
+	// forkFormatVersion keeps the releases that would ignore Identity.ForkClusterID from opening the directory.
+	forkFormatVersion = 3
+
 	currentName    = "current"
 	quarantineName = "quarantine"
 	identityName   = "identity"
@@ -53,7 +57,15 @@ type Identity struct {
 	Divergence string `json:"divergence,omitempty"`
 	// IsRemoved is set when an operator has removed the node from its cluster.
 	IsRemoved bool `json:"is_removed,omitempty"`
+	// DeploymentName is the only name under which a server may use the directory, unless AcceptsAnyName is set.
+	DeploymentName string `json:"deployment_name,omitempty"`
+	AcceptsAnyName bool   `json:"accepts_any_name,omitempty"`
+	// ForkClusterID is set by `node fork`. It replaces ClusterID, which the log and the engine still name.
+	ForkClusterID string `json:"fork_cluster_id,omitempty"`
 }
+
+// GetClusterID returns the cluster to which the node belongs, or "" if its storage does not exist yet.
+func (i Identity) GetClusterID() string { return cmp.Or(i.ForkClusterID, i.ClusterID) }
 
 // Directory is a locked data directory.
 type Directory struct {
@@ -106,6 +118,9 @@ func (d *Directory) Close() error { return d.lockFile.Close() }
 // GetFileSystem returns the file system through which every file of the directory is accessed.
 func (d *Directory) GetFileSystem() vfs.FS { return d.fileSystem }
 
+// GetRootPath returns the path that was locked.
+func (d *Directory) GetRootPath() string { return d.path }
+
 // GetPath returns the path of name inside the node's current state, which Quarantine moves as a whole.
 func (d *Directory) GetPath(name string) string { return GetStatePath(d.path, name) }
 
@@ -154,15 +169,18 @@ func readIdentity(fileSystem vfs.FS, path string) (Identity, error) {
 	if err := json.Unmarshal(payload, &identity); err != nil {
 		return Identity{}, fmt.Errorf("decode %s: %w", path, err)
 	}
-	if identity.FormatVersion < 1 || identity.FormatVersion > formatVersion {
+	if identity.FormatVersion < 1 || identity.FormatVersion > forkFormatVersion {
 		return Identity{}, fmt.Errorf("%s has format version %d and this program supports version %d: %w",
-			path, identity.FormatVersion, formatVersion, base.ErrUnknownVersion)
+			path, identity.FormatVersion, forkFormatVersion, base.ErrUnknownVersion)
 	}
 	return identity, nil
 }
 
 // SaveIdentity durably replaces the stored identity.
 func (d *Directory) SaveIdentity(identity Identity) error {
+	if identity.ForkClusterID != "" {
+		identity.FormatVersion = forkFormatVersion
+	}
 	payload, err := json.Marshal(identity)
 	if err != nil {
 		return err

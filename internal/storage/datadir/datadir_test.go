@@ -62,9 +62,9 @@ func TestMissingPartIsCorruption(t *testing.T) {
 
 func TestNewerFormatIsRefusedWithoutQuarantine(t *testing.T) {
 	directory, identity := openJoinedDirectory(t)
-	identity.FormatVersion++
+	identity.FormatVersion = forkFormatVersion + 1
 	require(t, directory.SaveIdentity(identity))
-	if _, err := directory.LoadIdentity(); err == nil || errors.Is(err, base.ErrCorrupt) || !strings.Contains(err.Error(), "format version 3") {
+	if _, err := directory.LoadIdentity(); err == nil || errors.Is(err, base.ErrCorrupt) || !strings.Contains(err.Error(), "format version 4") {
 		t.Errorf("error = %v, expected a version error that is not corruption", err)
 	}
 }

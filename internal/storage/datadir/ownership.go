@@ -47,7 +47,7 @@ func (d *Directory) Bind(identity Identity) error {
 			return err
 		}
 	}
-	if identity.FormatVersion == formatVersion {
+	if identity.FormatVersion >= formatVersion {
 		return nil
 	}
 	identity.FormatVersion = formatVersion

@@ -1,0 +1,294 @@
+package identity
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+)
+
+const (
+	// firstRoundTimeout bounds the delay that a silent witness adds to the start of a confirmed disk.
+	firstRoundTimeout = 500 * time.Millisecond
+	laterRoundTimeout = time.Second
+	roundInterval     = 100 * time.Millisecond
+	// warningInterval is the period of the log message of a node that waits.
+	warningInterval = 10 * time.Second
+)
+
+// checker executes the actions of a start, and answers for this node as a witness.
+type checker struct {
+	*system.Node
+	addresses *addressBook
+	claims    *claimStore
+	recorder  *recorder
+	// checkExclusion returns an error if the topology, or callErr, shows that this node is no member any more.
+	checkExclusion func(callErr error) error
+	// handleCopy is the argument of Guard.SetCopyHandler.
+	handleCopy func(isFinal bool) error
+
+	// ownAnswer holds an answer, which is answerNone until the log is open.
+	ownAnswer atomic.Uint32
+	// waitErr describes the current wait.
+	waitErr atomic.Pointer[error]
+	// warnings limits the log messages of each reason.
+	warnings map[waitReason]*rate.Sometimes
+	start    *start
+	openTime time.Time
+	// isAcceptedInAdvance is set if an operator accepted the disk while the node was stopped, and so may have replaced it.
+	isAcceptedInAdvance bool
+}
+
+// openDisk makes the node's answers count. isCopy is the result of rollback.CheckOrigin.
+func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
+	isClaimLost, err := c.claims.loadClaims(c.GetTopology().ClusterID)
+	if err != nil {
+		return fmt.Errorf("load the claims: %w", err)
+	}
+	stored, history := c.claims.getClaims(), c.Host.GetHistory()
+	c.openTime, c.start = time.Now(), newStart(disk{
+		self: c.GetID(), history: history, contacts: c.Host.GetContacts(),
+		claim: stored.Own, isClaimPending: stored.IsPending, isClaimLost: isClaimLost,
+		isCopy: isCopy || isClaimLost, isBehind: stored.BehindSequence != 0 && stored.BehindSequence >= history.Durable,
+	})
+	c.isAcceptedInAdvance = hasAcceptance(c.Config.Directory)
+	if fault.Inject("identity.move_delay") != nil {
+		c.start.remainingDelay = maxRoundCredit
+	}
+	c.start.beginRound(c.describeCircumstances())
+	if c.start.mayHaveRecord() {
+		// A later round repeats it if the start depends on it.
+		err = c.readRecords(ctx, c.recorder.getStore().WithTimeout(optionalRecordTimeout), c.start.listUnreadRecords(nil))
+	}
+	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
+	return err
+}
+
+func (c *checker) describeCircumstances() circumstances {
+	current := c.GetTopology()
+	return circumstances{
+		witnesses: listWitnesses(current, c.GetID()), elapsed: time.Since(c.openTime), isMoved: c.addresses.isMoved(),
+		isReplicated: current.ReplicationFactor > 1, hasRepository: current.RepositoryURL != "",
+		mayWriteRecords: c.recorder.mayWriteRecords(), peersStoreClaims: current.ClusterVersion.Supports(base.FeatureStartClaims),
+	}
+}
+
+// runRounds returns nil once the process is admitted. Without asksWitnesses, it calls no other node.
+func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
+	for timeout := firstRoundTimeout; ; timeout = laterRoundTimeout {
+		if asksWitnesses {
+			if err := c.askWitnesses(ctx, timeout); err != nil {
+				return err
+			}
+		}
+		c.start.beginRound(c.describeCircumstances())
+		pending, err := c.executeActions(ctx)
+		if err != nil || pending.reason == "" {
+			return err
+		}
+		// The observation overlaps the move delay.
+		if !c.start.mayWriteRecords && (pending.reason == reasonObservation || pending.reason == reasonMove) {
+			c.recorder.startObservation()
+		}
+		if err := c.pauseRounds(ctx, pending); err != nil {
+			return err
+		}
+	}
+}
+
+// executeActions returns the wait that ends the round, which is zero if the process is admitted.
+func (c *checker) executeActions(ctx context.Context) (wait, error) {
+	for {
+		var err error
+		switch next := c.start.decide().(type) {
+		case readRecords:
+			err = c.readRecords(ctx, c.recorder.getStore(), next.nodes)
+		case storeClaim:
+			claim := witness.Claim{Number: next.number, Token: rand.Text()}
+			err = c.claims.storeOwnClaim(claim, !c.start.peersStoreClaims)
+			c.start.handleStoredClaim(claim)
+		case sendClaim:
+			err = c.sendClaim(ctx, next.peers)
+		case claimInRepository:
+			c.start.handleRepositoryClaim(c.recorder.getStore().ClaimStart(ctx, c.Identity.Token, c.recorder.buildRecord()))
+		case rebuild:
+			if !c.applyAcceptance(wait{reason: reasonBehind}) {
+				return wait{}, fmt.Errorf("%s: %w", reasonBehind, rollback.ErrOutdatedDisk)
+			}
+		case wait:
+			if !c.applyAcceptance(next) {
+				return next, nil
+			}
+		case admit:
+			return wait{}, c.admitProcess()
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return wait{}, err
+		}
+	}
+}
+
+// applyAcceptance reports whether an operator has overruled pending.
+func (c *checker) applyAcceptance(pending wait) bool {
+	if !hasAcceptance(c.Config.Directory) {
+		return false
+	}
+	c.Logger.Warn("an operator has accepted the disk, although "+string(pending.reason), "nodes", pending.nodes)
+	c.start.handleOperatorAcceptance(fault.Now())
+	return true
+}
+
+// pauseRounds reports pending, and sleeps until the next round.
+func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
+	waitErr, repositoryError := errors.New(pending.describe()), ""
+	if pending.reason == reasonUnreadRecords || pending.reason == reasonNoRepository {
+		repositoryError = cmp.Or(c.start.repositoryErr, errors.New(string(pending.reason))).Error()
+	}
+	c.waitErr.Store(&waitErr)
+	// The report of a clone would replace that of its original.
+	if !c.start.isMoved {
+		c.SetAwaitedNodes(pending.nodes, repositoryError)
+	}
+	if c.warnings[pending.reason] == nil {
+		c.warnings[pending.reason] = &rate.Sometimes{Interval: warningInterval}
+	}
+	c.warnings[pending.reason].Do(func() { c.Logger.Warn(waitErr.Error(), "repository_error", repositoryError) })
+	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
+}
+
+func (c *checker) admitProcess() error {
+	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
+		c.HasCopiedDisk.Store(true)
+		if err := c.handleCopy(c.start.hasFinalState && !c.start.isBehind); err != nil {
+			return err
+		}
+	}
+	if err := c.claims.markAsAdmitted(); err != nil {
+		return err
+	}
+	discardAcceptance(c.Config.Directory)
+	c.ownAnswer.Store(uint32(answerIntact))
+	c.waitErr.Store(nil)
+	c.Host.SetContacts(c.start.selectByAnswer(c.start.peers, answerIntact, answerUnchecked, answerBehind))
+	if c.start.isCopy {
+		return rollback.MarkAsOriginal(c.Config.Directory)
+	}
+	return nil
+}
+
+// callNodes returns the results of concurrent calls, in the order of nodes.
+func callNodes[Result any](nodes []base.NodeID, call func(base.NodeID) (Result, error)) ([]Result, []error) {
+	results, errs := make([]Result, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { results[index], errs[index] = call(node) })
+	}
+	calls.Wait()
+	return results, errs
+}
+
+// readRecords fails only if it cannot store its result.
+func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []base.NodeID) error {
+	current := c.GetTopology()
+	records, errs := callNodes(nodes, func(id base.NodeID) (witness.Record, error) {
+		if node := current.GetNode(id); node != nil {
+			return store.ReadRecord(ctx, node.Token)
+		}
+		return witness.Record{}, nil
+	})
+	for index, node := range nodes {
+		if errs[index] != nil {
+			c.start.handleRepositoryError(errs[index])
+		} else {
+			c.start.handleRecord(node, records[index])
+		}
+	}
+	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
+	if c.start.isBehind {
+		return c.claims.markAsBehind(c.start.history.Durable)
+	}
+	return nil
+}
+
+func (c *checker) sendClaim(ctx context.Context, peers []base.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, laterRoundTimeout)
+	defer cancel()
+	accepted, errs := callNodes(peers, func(peer base.NodeID) (witness.Claim, error) {
+		return claimMethod.Call(ctx, c.Transport, peer, c.start.claim)
+	})
+	for index, peer := range peers {
+		if errs[index] != nil {
+			continue // The next round repeats it.
+		}
+		if err := c.start.handleAcceptance(peer, accepted[index]); err != nil {
+			return fmt.Errorf("node %d reports: %w", peer, err)
+		}
+	}
+	return nil
+}
+
+// askWitnesses merges the witnesses' topologies, so that a node that missed a restore does not serve the replaced generation.
+func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	cached, lastCommitted := c.GetTopology(), c.Host.ListLastCommitted()
+	asked := listWitnesses(cached, c.GetID())
+	nodes := mergeNodes(asked.peers, asked.voters)
+	responses, callErrs := callNodes(nodes, func(node base.NodeID) (checkResponse, error) { return c.askWitness(ctx, cached, node, lastCommitted) })
+	// A divergence comes first: it forbids the quarantine that other errors cause, and the topology of
+	// the other history does not continue this one.
+	for _, response := range responses {
+		if err := c.Host.CheckCommitted(response.NearestCommitted, response.FirstTermAfterLoss); err != nil {
+			return err
+		}
+	}
+	var checkErr error
+	for index, response := range responses {
+		checkErr = cmp.Or(checkErr, c.start.handleResponse(nodes[index], response), c.MergeTopology(response.Delta, nil))
+		if response.MayWriteRecords {
+			c.recorder.permitWrites(c.recorder.getStore())
+		}
+	}
+	return cmp.Or(c.checkExclusion(errors.Join(callErrs...)), checkErr)
+}
+
+// askWitness returns the error of checkMethod even if the quarantined state of id has answered instead.
+func (c *checker) askWitness(ctx context.Context, cached *topology.Topology, id base.NodeID, lastCommitted []rollback.EntryID) (checkResponse, error) {
+	request := checkRequest{KnownVersion: cached.Version, SeenSequence: c.Host.GetSeenSequence(id)}
+	if c.start.isBehind {
+		request.SeenSequence = max(request.SeenSequence, c.start.ownRecord.SeenSequences[id])
+	}
+	for _, entry := range lastCommitted {
+		if cached.HasGroup(entry.Group) && cached.GetShard(entry.Group.Shard()).FindReplica(id) != 0 {
+			request.LastCommitted = append(request.LastCommitted, entry)
+		}
+	}
+	response, callErr := checkMethod.Call(ctx, c.Transport, id, request)
+	if callErr == nil || cached.GetNode(id) == nil {
+		return response, callErr
+	}
+	inquiry := quarantineRequest{Token: cached.GetNode(id).Token, Node: c.GetID(), ClusterID: c.Identity.ForkClusterID}
+	if cached.ClusterVersion.Supports(base.FeatureStartClaims) {
+		inquiry.ClusterID = cached.ClusterID
+	}
+	for _, address := range c.addresses.listPossibleAddresses(id) {
+		if sequence, err := quarantineMethod.CallAddress(ctx, c.Transport, address, inquiry); err == nil {
+			return checkResponse{SeenSequence: sequence, isQuarantined: true}, callErr
+		}
+	}
+	return checkResponse{}, callErr
+}

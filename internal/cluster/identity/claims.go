@@ -1,0 +1,125 @@
+package identity
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"strconv"
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+const (
+	// claimsName is the file of storedClaims.
+	claimsName = "claims"
+	// startNumberName is the file in which release 0.2.1 keeps the number of the node's last start.
+	startNumberName = "start-number"
+)
+
+// storedClaims is what a node remembers about its own starts and those of its peers.
+type storedClaims struct {
+	// ClusterID makes a fork begin without claims.
+	ClusterID string        `json:"cluster_id"`
+	Own       witness.Claim `json:"own"`
+	IsPending bool          `json:"is_pending,omitempty"`
+	// BehindSequence is the end of a log that was found to be behind the records, or 0.
+	BehindSequence uint64                        `json:"behind_sequence,omitempty"`
+	Peers          map[base.NodeID]witness.Claim `json:"peers,omitempty"`
+}
+
+// claimStore keeps storedClaims in the data directory. It is safe for concurrent use.
+type claimStore struct {
+	directory *datadir.Directory
+	mutex     sync.Mutex
+	stored    storedClaims
+}
+
+// loadClaims must precede all other calls. A damaged file counts as an empty one.
+func (s *claimStore) loadClaims(clusterID string) (isDamaged bool, err error) {
+	data, err := s.directory.ReadFile(claimsName)
+	isDamaged = errors.Is(err, base.ErrCorrupt)
+	switch {
+	case isDamaged, errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return false, err
+	default:
+		if err := json.Unmarshal(data, &s.stored); err != nil {
+			return false, err
+		}
+	}
+	if s.stored.ClusterID != clusterID {
+		s.stored = storedClaims{ClusterID: clusterID}
+	}
+	data, err = s.directory.ReadFile(startNumberName)
+	if number, _ := strconv.ParseUint(string(data), 10, 64); number > s.stored.Own.Number {
+		s.stored.Own, s.stored.IsPending = witness.Claim{Number: number}, false
+	}
+	return isDamaged || s.stored.Own.Number == 0 && errors.Is(err, base.ErrCorrupt), nil
+}
+
+func (s *claimStore) getClaims() storedClaims {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stored
+}
+
+// updateClaims durably applies update, which reports whether it has changed its argument.
+func (s *claimStore) updateClaims(update func(*storedClaims) bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := s.stored
+	if !update(&next) {
+		return nil
+	}
+	data, _ := json.Marshal(next) // It holds only strings and numbers.
+	if err := s.directory.WriteFile(claimsName, data); err != nil {
+		return err
+	}
+	s.stored = next
+	return nil
+}
+
+// storeOwnClaim stores a pending claim. With mayRollBack, release 0.2.1 continues from its number.
+func (s *claimStore) storeOwnClaim(claim witness.Claim, mayRollBack bool) error {
+	err := s.updateClaims(func(claims *storedClaims) bool {
+		claims.Own, claims.IsPending = claim, true
+		return true
+	})
+	if err != nil || !mayRollBack {
+		return err
+	}
+	return s.directory.WriteFile(startNumberName, strconv.AppendUint(nil, claim.Number, 10))
+}
+
+func (s *claimStore) markAsBehind(sequence uint64) error {
+	return s.updateClaims(func(claims *storedClaims) bool {
+		isChanged := claims.BehindSequence != sequence
+		claims.BehindSequence = sequence
+		return isChanged
+	})
+}
+
+func (s *claimStore) markAsAdmitted() error {
+	return s.updateClaims(func(claims *storedClaims) bool {
+		claims.IsPending, claims.BehindSequence = false, 0
+		return true
+	})
+}
+
+// acceptPeerClaim returns the last claim of peer that this node has durably accepted, which is claim unless that has lost.
+func (s *claimStore) acceptPeerClaim(peer base.NodeID, claim witness.Claim) (witness.Claim, error) {
+	err := s.updateClaims(func(claims *storedClaims) bool {
+		if claims.Peers[peer].Number >= claim.Number {
+			return false
+		}
+		peers := make(map[base.NodeID]witness.Claim, len(claims.Peers)+1)
+		maps.Copy(peers, claims.Peers)
+		peers[peer], claims.Peers = claim, peers
+		return true
+	})
+	return s.getClaims().Peers[peer], err
+}

@@ -1,0 +1,124 @@
+package identity
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+)
+
+const (
+	contactCheckInterval = 100 * time.Millisecond
+	// A node writes its record every absenceRecordInterval while a peer is absent, every witness.ClaimInterval while
+	// it is the coordinator, and otherwise at each multiple of periodicRecordInterval.
+	absenceRecordInterval  = 2 * time.Second
+	periodicRecordInterval = 2 * time.Minute
+	// optionalRecordTimeout bounds the delay of a start or stop that does not depend on the repository.
+	optionalRecordTimeout = time.Second
+)
+
+// recorder keeps the node's record in the repository, because an absent peer cannot know whether the node ran on
+// without it. The record also has the sequences that the node has seen, and so speaks for peers that cannot write
+// theirs. models/backup/witness.pml checks the protocol.
+type recorder struct {
+	*system.Node
+	claims *claimStore
+	// permittedStoreID holds the witness.Store.GetID of the last permitWrites.
+	permittedStoreID atomic.Value
+	isObserving      atomic.Bool
+}
+
+func (r *recorder) getStore() witness.Store { return r.Witness.GetStore(r.GetTopology()) }
+
+// mayWriteRecords reports whether the records are known not to belong to another running copy of the cluster.
+func (r *recorder) mayWriteRecords() bool {
+	return r.Witness.IsOwner(r.GetTopology()) || r.permittedStoreID.Load() == r.getStore().GetID()
+}
+
+func (r *recorder) permitWrites(store witness.Store) { r.permittedStoreID.Store(store.GetID()) }
+
+// startObservation permits writes once no coordinator has claimed an incarnation for witness.ObservationDuration.
+func (r *recorder) startObservation() {
+	if r.isObserving.Swap(true) {
+		return
+	}
+	r.Routines.Go(func() {
+		defer r.isObserving.Store(false)
+		store := r.getStore()
+		if isQuiet, _ := store.ObserveIncarnation(r.Context); isQuiet { // The caller repeats a failed observation.
+			r.permitWrites(store)
+		}
+		_ = syncutil.Sleep(r.Context, system.RetryInterval)
+	})
+}
+
+func (r *recorder) isCoordinator() bool {
+	coordinator, _ := r.GetTopology().GetCoordinator()
+	return coordinator == r.GetID()
+}
+
+func (r *recorder) buildRecord() witness.Record {
+	return witness.Record{
+		Start: r.claims.getClaims().Own, Address: r.Config.Endpoint.PeerAddress,
+		Sequence: r.Host.GetLogSequence(), SeenSequences: r.Host.ListSeenSequences(),
+	}
+}
+
+func (r *recorder) writeProgress(store witness.Store) error {
+	record := r.buildRecord()
+	if r.isCoordinator() {
+		// Every starting node reads the records of the voters.
+		for _, node := range r.GetTopology().Nodes {
+			reported, _ := health.ReadRecordedSequence(r.Node, node.ID) // It is 0 after an error.
+			record.SeenSequences[node.ID] = max(record.SeenSequences[node.ID], reported)
+		}
+	}
+	return store.WriteRecord(r.Context, r.Identity.Token, record)
+}
+
+func (r *recorder) listAbsentPeers() []base.NodeID {
+	contacts := r.Host.GetContacts().Nodes
+	isAbsent := func(node base.NodeID) bool { return !slices.Contains(contacts, node) || !r.Host.IsPeerUp(node) }
+	return filterNodes(listWitnesses(r.GetTopology(), r.GetID()).peers, isAbsent)
+}
+
+// recordProgress keeps the record of an admitted process current. The node's context must end only after the log has closed.
+func (r *recorder) recordProgress() {
+	var recordedAbsences []base.NodeID
+	var recordedStoreID string
+	var writeTime, recordedPeriod time.Time
+	for syncutil.Sleep(r.Context, contactCheckInterval) == nil {
+		if r.GetTopology().RepositoryURL == "" {
+			continue
+		}
+		if !r.mayWriteRecords() {
+			r.startObservation()
+			continue
+		}
+		store, absences, period := r.getStore(), r.listAbsentPeers(), fault.Now().Truncate(periodicRecordInterval)
+		hasNewAbsence := slices.ContainsFunc(absences, func(node base.NodeID) bool { return !slices.Contains(recordedAbsences, node) })
+		isStale := len(absences) > 0 || store.GetID() != recordedStoreID || !period.Equal(recordedPeriod)
+		isRetryDue := isStale && time.Since(writeTime) >= absenceRecordInterval
+		isRenewalDue := r.isCoordinator() && time.Since(writeTime) >= witness.ClaimInterval
+		recordedAbsences = absences
+		if hasNewAbsence || isRetryDue || isRenewalDue {
+			if r.writeProgress(store) == nil {
+				recordedStoreID, recordedPeriod = store.GetID(), period
+			}
+			writeTime = time.Now()
+		}
+	}
+	if r.mayWriteRecords() {
+		record := r.buildRecord()
+		record.IsStopped = true
+		// Without it, the next start follows the rule for a crash.
+		_ = r.getStore().WithTimeout(optionalRecordTimeout).WriteRecord(context.WithoutCancel(r.Context), r.Identity.Token, record)
+	}
+}

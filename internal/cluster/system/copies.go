@@ -1,0 +1,22 @@
+package system
+
+import "github.com/lirawell/stillpoint/internal/network/topology"
+
+// copyVersionGap exceeds the number of topology changes between the copies of two disks.
+const copyVersionGap = 1 << 16
+
+// supersedeLaterCopies returns the first topology of a cluster that may have started from copies of its disks. It
+// replaces that of a disk which was copied later than those of the system group.
+func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *topology.Topology {
+	editor := current.Edit()
+	editor.SkipVersions(copyVersionGap)
+	if isFork {
+		editor.SetDocument(formerRepositoriesKey, nil)
+		// Each node registers with its own addresses.
+		for _, listed := range current.Nodes {
+			editor.UpdateNode(listed.ID, func(node *topology.Node) { node.IsDown = node.ID != n.GetID() })
+		}
+		editor.UpdateNode(n.GetID(), func(node *topology.Node) { node.Endpoint = n.Config.Endpoint })
+	}
+	return editor.Topology
+}

@@ -10,6 +10,7 @@ func init() {
 		{"correction for a staged record", record + "cut_checksum.go", "sum -= grant.computeTerm()", "", ledgerTests},
 		{"single count of a member's sum", barrier + "checksum.go", "member.hasSum = true", "", ledgerTests},
 		{"flag of counted attempts", "internal/shard/txn/checksum.go", "c.lastSequence |= record.CountedFlag", "", restoreSeeds},
+		{"total of a restored cut", "internal/backup/restore/checksum.go", "record.ComputeShare(*r.TransactionChecksum,", "record.ComputeShare(0,", restoreSeeds},
 		{"cycle of the shares", record + "checksum.go", "int(shard)%shardCount+1", "int(shard)+1", restoreSeeds},
 	}
 	for _, m := range simulated {

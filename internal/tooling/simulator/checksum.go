@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -121,7 +123,7 @@ func (p *process) sendChecksumQueries(action barrier.ComputeSum, queries []recor
 }
 
 // checkChecksum returns the total of shards, which are one instant of generation. It must be the total with which
-// the generation started, unless a shard has lost writes.
+// the generation started, if and only if all transactions are whole.
 func (s *simulation) checkChecksum(description string, generation base.Generation, shards []records) record.Checksum {
 	cut, states := s.newChecksumCut(shards)
 	total, err := record.ComputeCutChecksum(cut, states...)
@@ -136,9 +138,13 @@ func (s *simulation) checkChecksum(description string, generation base.Generatio
 	}
 	if s.restores != nil {
 		expected = s.restores.findRestoredChecksum(generation)
-		s.restores.checkPartialTransactions(description, shards, total)
 	}
-	if total != expected && !s.checksum.lossyGenerations[generation] {
+	if s.checksum.lossyGenerations[generation] && s.restores.hasPartialTransaction(generation, cut) {
+		s.PartialCutCount++
+		if total == expected && !s.checksum.isUpgraded {
+			s.fail(fmt.Errorf("P7: the transaction checksum of %s is unchanged, although it has a partial transaction", description))
+		}
+	} else if total != expected {
 		s.fail(fmt.Errorf("P7: the transaction checksum of %s is %s, expected %s", description, total, expected))
 	}
 	return total
@@ -166,22 +172,55 @@ func (w *restoreWorkload) findRestoredChecksum(generation base.Generation) recor
 	return 0
 }
 
-// checkPartialTransactions checks that total is not 0 if shards have one key of a counted transaction without the other.
-func (w *restoreWorkload) checkPartialTransactions(description string, shards []records, total record.Checksum) {
-	if len(w.checksum.lossyGenerations) == 0 || w.checksum.isUpgraded {
-		return
-	}
-	values := w.ledger.resolveValues(shards)
+// hasPartialTransaction reports whether the resolved contents of cut have only some of the two keys and the id
+// of a transaction. It reads no sum.
+func (w *restoreWorkload) hasPartialTransaction(generation base.Generation, cut *simulatedCut) bool {
+	values := w.ledger.resolveValues(cut.shards)
 	for _, written := range w.writesByKey {
-		_, hasFirstKey := values[written.keys[0]]
-		_, hasLastKey := values[written.keys[len(written.keys)-1]]
-		if hasFirstKey == hasLastKey {
+		if len(written.keys) == 1 || written.generation != generation {
 			continue
 		}
-		w.PartialCutCount++
-		if total == 0 {
-			w.fail(fmt.Errorf("P7: the transaction checksum of %s is 0, although it has half of a transaction", description))
+		_, hasFirstKey := values[written.keys[0]]
+		_, hasSecondKey := values[written.keys[1]]
+		if hasFirstKey != hasSecondKey || hasFirstKey != w.isIDCommitted(cut, []byte(written.keys[0])) {
+			return true
 		}
-		return
 	}
+	return false
+}
+
+func (s *simulation) isIDCommitted(cut *simulatedCut, id []byte) bool {
+	homeSlot := base.ComputeSlot(id)
+	data, _, err := cut.states[base.FindShard(homeSlot, len(cut.states))-1].Header.FindTransaction(cut, nil, id)
+	if data != nil {
+		data, err = record.ResolveTransaction(cut, homeSlot, data)
+	}
+	var resolved record.Transaction
+	if data != nil {
+		resolved, err = record.DecodeTransaction(data)
+	}
+	s.fail(err)
+	return resolved.Outcome == record.OutcomeCommitted
+}
+
+func (r *repository) isPartial(id string) bool {
+	return r.cuts[id] != nil && r.cuts[id].manifest.IsPartial()
+}
+
+// restoreNewSnapshot restores the current contents, whose total the new generation must keep even if that is not 0.
+func (w *restoreWorkload) restoreNewSnapshot() {
+	w.runUntil(recoveryTimeout, "all replicas to be in place", w.isWhole)
+	w.requestSnapshot()
+	w.runUntil(recoveryTimeout, "the snapshot request to end", w.requests.isIdle)
+	if ids := w.repository.snapshotIDs; len(ids) > 0 {
+		w.waitForOutcome(w.startRestore(restore.Request{SnapshotID: ids[len(ids)-1], Replace: true, AllowsPartial: true}))
+	}
+}
+
+// getExpectedState returns the state in which the request for the published cut id must end.
+func (s *simulation) getExpectedState(id string) catalog.State {
+	if s.repository.isPartial(id) {
+		return catalog.StatePartial // checkCutChecksum has confirmed it.
+	}
+	return catalog.StateComplete
 }

@@ -269,7 +269,10 @@ func (s *simulation) pollRequest(request *snapshotRequest) {
 		c.runActions(actions)
 		outcome := c.manager.GetOutcome(p.readClock(), request.id)
 		request.state, request.reason = outcome.State, outcome.Reason
-		if outcome.State == catalog.StateComplete {
+		if outcome.State.HasCut() {
+			if expected := s.getExpectedState(outcome.ID); outcome.State != expected {
+				s.fail(fmt.Errorf("P7: snapshot %s is %s, expected %s", outcome.ID, outcome.State, expected))
+			}
 			s.checkCompleteSnapshot(outcome.ID, request.startTime)
 		}
 	})

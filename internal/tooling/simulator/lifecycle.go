@@ -130,7 +130,8 @@ func (s *simulation) checkDeletion(event productionrepository.Event) {
 	deletion := event.Snapshot
 	newerCount := 0
 	for _, id := range s.repository.snapshotIDs {
-		if parseSnapshotID(id) > parseSnapshotID(deletion.ID) {
+		mayDisplace := !s.repository.isPartial(id) || s.repository.isPartial(deletion.ID)
+		if mayDisplace && parseSnapshotID(id) > parseSnapshotID(deletion.ID) {
 			newerCount++
 		}
 	}
@@ -173,10 +174,13 @@ func (s *simulation) checkSchedule() {
 }
 
 // isRetentionApplied reports whether the policy would expire no snapshot that is listed. Cuts of data
-// that a restore was replacing do not count.
+// that a restore was replacing do not count, and the last whole cuts stay beside newer partial ones.
 func (s *simulation) isRetentionApplied() bool {
 	stored := s.getCatalog()
 	numbers := slices.DeleteFunc(s.repository.listComplete(), func(number uint64) bool { return s.repository.cuts[formatSnapshotID(number)].manifest.IsReplaced })
-	return s.lifecycle.keepCount == 0 ||
-		!slices.ContainsFunc(numbers[:max(len(numbers)-s.lifecycle.keepCount, 0)], func(number uint64) bool { return !stored.IsHeld(formatSnapshotID(number)) })
+	keepCount := s.lifecycle.keepCount
+	whole := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool { return s.repository.isPartial(formatSnapshotID(number)) })
+	return keepCount == 0 || !slices.ContainsFunc(numbers[:max(len(numbers)-keepCount, 0)], func(number uint64) bool {
+		return !stored.IsHeld(formatSnapshotID(number)) && !slices.Contains(whole[max(len(whole)-keepCount, 0):], number)
+	})
 }

@@ -42,6 +42,9 @@ func (w *restoreWorkload) runRestores() {
 		w.runRestoreOverLostMajority(lostNodes)
 	} else if draw > 10 {
 		w.runShardRecovery()
+		if w.drawChance(50) {
+			w.restoreNewSnapshot()
+		}
 	} else if draw == 10 {
 		w.runRestoreWithoutStagingNode()
 	} else if draw%2 == 0 {

@@ -154,7 +154,7 @@ func (s *simulation) checkRecovery() {
 	s.runUntil(recoveryTimeout, "the scrub to fail the damaged snapshots", func() bool { return s.repository.findDamage() == nil })
 	request := s.requestSnapshot()
 	s.runUntil(recoveryTimeout, "all snapshot requests to end", s.requests.isIdle)
-	if request.state != catalog.StateComplete {
+	if !request.state.HasCut() {
 		s.fail(fmt.Errorf("P8: a request without faults ended as %s: %s", request.state, request.reason))
 	}
 	s.isLoadStopped = true

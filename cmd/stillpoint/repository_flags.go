@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/base64"
 	"io"
 	"strings"
 	"time"
@@ -111,33 +110,6 @@ func (f *repositoryFlags) checkPartialCut(command *cobra.Command, manifest repos
 	}
 	command.PrintErrf("stillpoint: warning: %s is PARTIAL, and may contain partial transactions\n", manifest.ID)
 	return nil
-}
-
-// prefixFlags select the keys that a command reads.
-type prefixFlags struct{ prefixes [][]byte }
-
-func addPrefixFlags(command *cobra.Command) *prefixFlags {
-	var f prefixFlags
-	texts := command.Flags().StringArray("prefix", nil, "read only the keys that start with this `text` (repeatable)")
-	encodedTexts := command.Flags().StringArray("prefix-base64", nil, "like --prefix, for any `bytes` (repeatable)")
-	command.PreRunE = func(*cobra.Command, []string) error {
-		for _, text := range *texts {
-			f.prefixes = append(f.prefixes, []byte(text))
-		}
-		for _, text := range *encodedTexts {
-			prefix, err := base64.StdEncoding.DecodeString(strings.TrimSpace(text))
-			if err != nil {
-				return newUsageError("--prefix-base64 %q is not base64: %v", text, err)
-			}
-			f.prefixes = append(f.prefixes, prefix)
-		}
-		return nil
-	}
-	return &f
-}
-
-func (f *prefixFlags) getScanOptions(display *progress) contents.ScanOptions {
-	return contents.ScanOptions{Prefixes: f.prefixes, Progress: reportSlots(display)}
 }
 
 // periodFlags are --from and --to.

@@ -28,7 +28,7 @@ array "changes" of one document. Without --exit-code, the exit status is 0 wheth
   stillpoint snapshot diff ID latest --repository /backups/payments --after-repository /backups/drill --ignore-expired --exit-code`,
 		Args: cobra.ExactArgs(2),
 	}
-	flags := &diffFlags{before: addCutFlags(command), prefix: addPrefixFlags(command)}
+	flags := &diffFlags{before: addCutFlags(command), selection: addSelectionFlags(command)}
 	command.Flags().StringVar(&flags.afterLocation, "after-repository", "", "`location` of the repository with AFTER_ID, if it is another one")
 	command.Flags().BoolVar(&flags.ignoresExpired, "ignore-expired", false, "leave out the removed keys whose expiry time had passed at AFTER_ID")
 	command.Flags().BoolVar(&flags.failsOnDifference, "exit-code", false, "exit with 1 if any key differs")
@@ -55,7 +55,7 @@ array "changes" of one document. Without --exit-code, the exit status is 0 wheth
 
 type diffFlags struct {
 	before                            *repositoryFlags
-	prefix                            *prefixFlags
+	selection                         *selectionFlags
 	afterLocation                     string
 	ignoresExpired, failsOnDifference bool
 }
@@ -73,7 +73,7 @@ func runSnapshotDiff(command *cobra.Command, before, after *contents.Snapshot, f
 		lines = &arrayElementWriter{output: output}
 	}
 	display := newStreamProgress(command)
-	counts, err := contents.Diff(command.Context(), before, after, contents.DiffOptions{ScanOptions: flags.prefix.getScanOptions(display), IgnoresExpired: flags.ignoresExpired}, lines)
+	counts, err := contents.Diff(command.Context(), before, after, contents.DiffOptions{ScanOptions: flags.selection.getScanOptions(display), IgnoresExpired: flags.ignoresExpired}, lines)
 	display.Finish()
 	switch {
 	case err != nil:

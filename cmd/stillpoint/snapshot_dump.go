@@ -46,7 +46,7 @@ they go to stdout, with the file's SHA-256. Output on stdout is complete only if
   stillpoint snapshot dump scheduled@2027-03-01T00:00:00Z --repository /backups/payments --format parquet --output march.parquet --json`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, prefix := addCutFlags(command), addPrefixFlags(command)
+	flags, selection := addCutFlags(command), addSelectionFlags(command)
 	format := command.Flags().String("format", "jsonl", "output `format`: jsonl, csv or parquet")
 	path := command.Flags().String("output", "", "write to this `file`, which appears only when it is complete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -59,10 +59,10 @@ they go to stdout, with the file's SHA-256. Output on stdout is complete only if
 		}
 		return flags.withSnapshot(command, arguments[0], func(opened *contents.Snapshot) error {
 			if *path != "" {
-				return dumpToFile(command, opened, dump, prefix, *path)
+				return dumpToFile(command, opened, dump, selection, *path)
 			}
 			display := newStreamProgress(command)
-			rowCount, err := dump(opened, command.Context(), prefix.getScanOptions(display), command.OutOrStdout())
+			rowCount, err := dump(opened, command.Context(), selection.getScanOptions(display), command.OutOrStdout())
 			display.Finish()
 			if err == nil {
 				command.PrintErrf("wrote %d rows of %s, with cut_time %s\n", rowCount, opened.Manifest.ID, opened.Manifest.CutTime.Format(time.RFC3339Nano))
@@ -73,7 +73,7 @@ they go to stdout, with the file's SHA-256. Output on stdout is complete only if
 	return command
 }
 
-func dumpToFile(command *cobra.Command, opened *contents.Snapshot, dump dumpFunc, prefix *prefixFlags, path string) error {
+func dumpToFile(command *cobra.Command, opened *contents.Snapshot, dump dumpFunc, selection *selectionFlags, path string) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return newUsageError("--output %s exists and is not a regular file; redirect stdout instead", path)
 	}
@@ -84,7 +84,7 @@ func dumpToFile(command *cobra.Command, opened *contents.Snapshot, dump dumpFunc
 	defer os.Remove(file.Name())
 	defer file.Close()
 	display, hash := newProgress(command), sha256.New()
-	rowCount, err := dump(opened, command.Context(), prefix.getScanOptions(display), io.MultiWriter(file, hash))
+	rowCount, err := dump(opened, command.Context(), selection.getScanOptions(display), io.MultiWriter(file, hash))
 	display.Finish()
 	if err := durable.SyncAndClose(file, err); err != nil {
 		return err

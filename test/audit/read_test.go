@@ -84,7 +84,10 @@ func TestAuditorReadsCopiedRepositoryWithoutCluster(t *testing.T) {
 			t.Errorf("%s: summary = %+v with error %v, expected 1000 rows of %s and the hash of the file", format, summary, err, second.ID)
 		}
 	}
-	audit.expectFailure(`key "session"`, "sum", "latest")
+	audit.expectFailure(`key "session" (4 bytes)`, "sum", "latest")
+	audit.mustRun("sum", "latest", "--match", "acct:?99", "--match", "*t:[2-4]", "--prefix", "acct:999", "--expect", "5400")
+	audit.expectFailure("the sum is 499500, expected -1", "sum", "latest", "--prefix", "acct:", "--expect", "-1")
+	audit.expectFailure("no key", "sum", "latest", "--prefix", "account:", "--expect", "0")
 
 	changes := map[string]string{}
 	for _, change := range clustertest.DecodeJSON[struct {

@@ -1,6 +1,7 @@
 package snapshot_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -84,13 +85,16 @@ func (c testCluster) checkPointsDuring(run func()) {
 	writer.Wait()
 	points := c.listPoints()
 	for _, point := range points {
-		total := clustertest.DecodeJSON[struct {
-			KeyCount int `json:"key_count"`
-			Sum      string
-		}](c.t, c.MustRun("snapshot", "sum", point.ID, "--prefix", "n:", "--repository", c.Repository, "--json"))
+		var total struct{ KeyCount, Sum int }
+		for line := range bytes.Lines(c.MustRun("snapshot", "dump", point.ID, "--prefix", "n:", "--repository", c.Repository)) {
+			total.KeyCount++
+			total.Sum += clustertest.DecodeJSON[struct {
+				Value int `json:"value,string"`
+			}](c.t, line).Value
+		}
 		minCount, _ := slices.BinarySearchFunc(replyTimes, point.CutTime.Add(-time.Millisecond), time.Time.Compare)
 		maxCount, _ := slices.BinarySearchFunc(sendTimes, point.CutEndTime, time.Time.Compare)
-		if count := total.KeyCount; count < minCount || count > maxCount || total.Sum != strconv.Itoa(count*(count+1)/2) {
+		if count := total.KeyCount; count < minCount || count > maxCount || total.Sum != count*(count+1)/2 {
 			c.t.Errorf("point %s has %+v, expected the first %d to %d keys", point.ID, total, minCount, maxCount)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -181,8 +180,9 @@ func (c *cursor) resolveTransaction() (exists bool, err error) {
 	return c.recordValue != nil, err
 }
 
-// nextEntry moves to the next key that starts with one of prefixes. It skips the blocks that have none.
-func (c *cursor) nextEntry(prefixes prefixSet) bool {
+// nextEntry moves to the next key that filter selects. It skips the blocks outside filter.bounds.
+func (c *cursor) nextEntry(filter keyFilter) bool {
+	prefixes := filter.bounds
 	if !c.isStarted() {
 		c.seek(record.AppendKey(nil, c.slots.start, record.KindValue, prefixes[0]))
 	}
@@ -190,8 +190,11 @@ func (c *cursor) nextEntry(prefixes prefixSet) bool {
 		slot, prefix := c.slot+1, prefixes[0]
 		if c.kind == record.KindValue {
 			index, isMatch := prefixes.findPrefix(c.entry.Key)
-			if isMatch {
+			if isMatch && filter.selectsKey(c.entry.Key) {
 				return true
+			}
+			if isMatch {
+				continue
 			}
 			if index < len(prefixes) {
 				slot, prefix = c.slot, prefixes[index]
@@ -205,29 +208,3 @@ func (c *cursor) nextEntry(prefixes prefixSet) bool {
 	}
 	return false
 }
-
-// prefixSet is sorted and not empty, and none of its elements starts with another.
-type prefixSet [][]byte
-
-// newPrefixSet returns a set that matches every key if prefixes is empty.
-func newPrefixSet(prefixes [][]byte) (set prefixSet) {
-	if len(prefixes) == 0 {
-		return prefixSet{nil}
-	}
-	for _, prefix := range slices.SortedFunc(slices.Values(prefixes), bytes.Compare) {
-		if len(set) == 0 || !bytes.HasPrefix(prefix, set[len(set)-1]) {
-			set = append(set, prefix)
-		}
-	}
-	return set
-}
-
-// findPrefix returns the index of the prefix of key, or else of the first prefix after key.
-func (p prefixSet) findPrefix(key []byte) (index int, isMatch bool) {
-	if bytes.HasPrefix(key, p[0]) {
-		return 0, true
-	}
-	return slices.BinarySearchFunc(p, key, func(prefix, key []byte) int { return bytes.Compare(prefix, key[:min(len(key), len(prefix))]) })
-}
-
-func (p prefixSet) getReadPattern() readPattern { return len(p[0]) == 0 }

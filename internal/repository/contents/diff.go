@@ -34,7 +34,7 @@ func Diff(ctx context.Context, before, after *Snapshot, options DiffOptions, out
 	writer := &lineWriter{output: output}
 	var mutex sync.Mutex
 	var total DiffCounts
-	prefixes := newPrefixSet(options.Prefixes)
+	prefixes := options.newKeyFilter()
 	err := runPass(ctx, options.Progress, []*Snapshot{before, after}, func(ctx context.Context, slots slotRange) error {
 		comparison := rangeComparison{writer: writer, prefixes: prefixes, ignoresExpired: options.IgnoresExpired}
 		err := comparison.compareRange(ctx, before, after, slots)
@@ -55,7 +55,7 @@ func Diff(ctx context.Context, before, after *Snapshot, options DiffOptions, out
 // rangeComparison is the state of Diff for one slot range.
 type rangeComparison struct {
 	writer           *lineWriter
-	prefixes         prefixSet
+	prefixes         keyFilter
 	ignoresExpired   bool
 	afterClockMillis int64
 	lines            []byte

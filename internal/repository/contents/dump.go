@@ -26,10 +26,10 @@ func (s *Snapshot) dumpEntries(ctx context.Context, options ScanOptions, newEnco
 		idleEncoders = idleEncoders[:len(idleEncoders)-1]
 		return encoder
 	}
-	prefixes := newPrefixSet(options.Prefixes)
+	filter := options.newKeyFilter()
 	err = runPass(ctx, options.Progress, []*Snapshot{s}, func(ctx context.Context, slots slotRange) error {
 		encoder, count := takeEncoder(), int64(0)
-		err := s.scanRange(ctx, slots, prefixes, func(entry Entry) error {
+		err := s.scanRange(ctx, slots, filter, func(entry Entry) error {
 			count++
 			return encoder.addEntry(entry)
 		})

@@ -30,15 +30,16 @@ type Progress func(slotCount int)
 
 // ScanOptions selects the keys of a pass over a snapshot.
 type ScanOptions struct {
-	// Prefixes, if not empty, restricts the pass to the keys that start with any of them.
-	Prefixes [][]byte
+	// A key is selected if it starts with any of Prefixes, or matches any of Patterns in Valkey's syntax.
+	// If both are empty, every key is.
+	Prefixes, Patterns [][]byte
 	// Progress may be nil.
 	Progress Progress
 }
 
-func (s *Snapshot) scanRange(ctx context.Context, slots slotRange, prefixes prefixSet, visit func(Entry) error) error {
-	entries := s.newCursor(ctx, slots, prefixes.getReadPattern())
-	for entries.nextEntry(prefixes) {
+func (s *Snapshot) scanRange(ctx context.Context, slots slotRange, filter keyFilter, visit func(Entry) error) error {
+	entries := s.newCursor(ctx, slots, filter.bounds.getReadPattern())
+	for entries.nextEntry(filter) {
 		if err := visit(entries.entry); err != nil {
 			return err
 		}

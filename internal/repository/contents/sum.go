@@ -25,12 +25,12 @@ type Total struct {
 // to reportNonInteger, whose calls do not overlap.
 func (s *Snapshot) Sum(ctx context.Context, options ScanOptions, reportNonInteger func(Entry)) (Total, error) {
 	total := Total{Sum: new(big.Int)}
-	prefixes := newPrefixSet(options.Prefixes)
+	filter := options.newKeyFilter()
 	var mutex sync.Mutex
 	err := runPass(ctx, options.Progress, []*Snapshot{s}, func(ctx context.Context, slots slotRange) error {
 		var keyCount int64
 		var sum, term big.Int
-		err := s.scanRange(ctx, slots, prefixes, func(entry Entry) error {
+		err := s.scanRange(ctx, slots, filter, func(entry Entry) error {
 			if parseInteger(&term, entry.Value) {
 				keyCount++
 				sum.Add(&sum, &term)

@@ -23,6 +23,9 @@ func FindLiteralPrefix(pattern []byte) (prefix []byte) {
 	return prefix
 }
 
+// MatchesPattern reports whether text matches pattern, as in SCAN.
+func MatchesPattern(pattern, text []byte) bool { return matchPattern(pattern, text, new(int)) }
+
 // matchPattern reports whether text matches a glob pattern with Valkey's syntax: *, ?, [a-z],
 // [^a-z] and \x. It backtracks to the last star only, so it takes at most len(pattern)*len(text)
 // steps, which it adds to stepCount.

@@ -1,12 +1,14 @@
 # Real-process tests start several servers each, so the number of concurrent packages is limited.
 GO_TEST = go test -p 4 -timeout 20m
 SIMULATOR_SEEDS ?= 100000
+NODE_SIMULATION = go test -tags nodesim -ldflags=-checklinkname=0 ./internal/tooling/nodesim
+NODE_SEEDS ?= 1000
 FUZZ_TIME ?= 10s
 SOAK_DURATION ?= 1h
 VERSION ?= 0.2.1
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build test test-race test-race-all test-external test-faults lint simulate fuzz soak bench bench-peers plots release clean
+.PHONY: build test test-race test-race-all test-external test-faults lint simulate simulate-nodes fuzz soak bench bench-peers plots release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
@@ -41,11 +43,14 @@ test-faults:
 # A cache that is shared with a deleted checkout reports issues that //nolint suppresses.
 lint:
 	go vet ./...
-	go vet -tags external,faults,nobarrier ./...
+	go vet -tags external,faults,nobarrier,nodesim ./...
 	GOLANGCI_LINT_CACHE="$(CURDIR)/.tools/golangci-lint" golangci-lint run
 
 simulate:
 	go test ./internal/tooling/simulator -run TestPromisesHoldUnderFaults -v -timeout 0 -seeds $(SIMULATOR_SEEDS)
+
+simulate-nodes:
+	$(NODE_SIMULATION) -run TestRandomActions -timeout 0 -seeds $(NODE_SEEDS) $(NODE_FLAGS)
 
 fuzz:
 	grep -rHoE --include='*_test.go' '^func Fuzz[A-Za-z0-9]+' . | while IFS=': ' read -r file _ name; do \

@@ -1,6 +1,10 @@
 package rollback
 
-import "golang.org/x/sys/unix"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 func readBirthTime(path string) (nanoseconds int64, isKnown bool) {
 	var status unix.Statx_t
@@ -9,3 +13,5 @@ func readBirthTime(path string) (nanoseconds int64, isKnown bool) {
 	}
 	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec), status.Btime.Sec != 0
 }
+
+func getChangeNanos(status *syscall.Stat_t) int64 { return status.Ctim.Nano() }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -36,11 +36,11 @@ func CheckOrigin(directory *datadir.Directory) (isCopy bool, err error) {
 	case err != nil:
 		return false, err
 	}
-	var stamp unix.Stat_t
-	if unix.Stat(directory.GetPath(stampName), &stamp) != nil || string(recorded) != describeStamp(&stamp) {
+	stamp, err := readFileTimes(directory, directory.GetPath(stampName))
+	if err != nil || string(recorded) != describeStamp(stamp) {
 		return true, nil
 	}
-	if hasRestoredSegment(directory, stamp.Ctim.Nano()) {
+	if hasRestoredSegment(directory, stamp.changeNanos) {
 		return true, MarkAsCopy(directory)
 	}
 	return false, nil
@@ -49,16 +49,27 @@ func CheckOrigin(directory *datadir.Directory) (isCopy bool, err error) {
 // hasRestoredSegment finds the work of a program such as rsync, which skips the unchanged stamp. The
 // last change of each log segment is otherwise a write, which sets both of its times alike.
 func hasRestoredSegment(directory *datadir.Directory, stampNanoseconds int64) bool {
-	entries, _ := os.ReadDir(directory.GetLogPath()) // Opening the log reports the error.
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		var status unix.Stat_t
-		return filepath.Ext(entry.Name()) == ".log" && unix.Stat(filepath.Join(directory.GetLogPath(), entry.Name()), &status) == nil &&
-			status.Ctim != status.Mtim && status.Ctim.Nano() > stampNanoseconds && !raftlog.IsRenameInterrupted(filepath.Join(directory.GetLogPath(), entry.Name()))
+	names, _ := directory.GetFileSystem().List(directory.GetLogPath()) // Opening the log reports the error.
+	return slices.ContainsFunc(names, func(name string) bool {
+		path := filepath.Join(directory.GetLogPath(), name)
+		times, err := readFileTimes(directory, path)
+		wasChangedAfterLastWrite := err == nil && times.changeNanos != times.modificationNanos && times.changeNanos > stampNanoseconds
+		return filepath.Ext(name) == ".log" && wasChangedAfterLastWrite && !raftlog.IsRenameInterrupted(directory.GetFileSystem(), path)
 	})
 }
 
-func describeStamp(stamp *unix.Stat_t) string {
-	return fmt.Sprintf("2 change_time=%d", stamp.Ctim.Nano())
+type fileTimes struct{ changeNanos, modificationNanos int64 }
+
+func readFileTimes(directory *datadir.Directory, path string) (fileTimes, error) {
+	info, err := directory.GetFileSystem().Stat(path)
+	if err != nil {
+		return fileTimes{}, err
+	}
+	return fileTimes{getChangeNanos(info.Sys().(*syscall.Stat_t)), info.ModTime().UnixNano()}, nil
+}
+
+func describeStamp(stamp fileTimes) string {
+	return fmt.Sprintf("2 change_time=%d", stamp.changeNanos)
 }
 
 // describeFirstReleaseOrigin returns what release 0.1 would have written to the file at path.
@@ -73,11 +84,14 @@ func describeFirstReleaseOrigin(path string) string {
 
 // MarkAsOriginal durably records that the state in directory is the node's own.
 func MarkAsOriginal(directory *datadir.Directory) error {
-	var stamp unix.Stat_t
-	if err := errors.Join(directory.WriteFile(stampName, nil), unix.Stat(directory.GetPath(stampName), &stamp)); err != nil {
+	if err := directory.WriteFile(stampName, nil); err != nil {
 		return err
 	}
-	return directory.WriteFile(originName, []byte(describeStamp(&stamp)))
+	stamp, err := readFileTimes(directory, directory.GetPath(stampName))
+	if err != nil {
+		return err
+	}
+	return directory.WriteFile(originName, []byte(describeStamp(stamp)))
 }
 
 // MarkAsCopy makes CheckOrigin report a copy until MarkAsOriginal.

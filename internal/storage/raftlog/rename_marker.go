@@ -3,7 +3,6 @@ package raftlog
 import (
 	"encoding/binary"
 	"io"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,11 +21,11 @@ func (d *segmentDirectory) markRename(number uint32) (removeMarker func()) {
 }
 
 // IsRenameInterrupted reports whether a crash followed the rename of the segment at path, which still has no frame.
-func IsRenameInterrupted(path string) bool {
-	if _, err := os.Stat(path + renameMarkerSuffix); err != nil {
+func IsRenameInterrupted(fileSystem vfs.FS, path string) bool {
+	if _, err := fileSystem.Stat(path + renameMarkerSuffix); err != nil {
 		return false
 	}
-	file, err := os.Open(path)
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return false
 	}

@@ -19,13 +19,13 @@ func runBehindRefusingProxy(t *testing.T, program string, arguments ...string) *
 
 func TestRedisPyResendsOnlyTransfers(t *testing.T) {
 	runBehindRefusingProxy(t, findPython(), "-B", "python/resends.py").
-		expectValues(t, map[string]string{"{a}state": "paid", "lost": "x", "watched": "<nil>", "moved": "1", "payee": "1"},
+		expectValues(t, map[string]string{"{a}state": "paid", "lost": "x", "watched": "acknowledged", "moved": "1", "payee": "1"},
 			"set {a}state pending", "multi", "get moved", "exists moved", "txn pay")
 }
 
 func TestIORedisResendsOnlyTransfers(t *testing.T) {
 	runBehindRefusingProxy(t, "node", "node/resends.js").
-		expectValues(t, map[string]string{"{a}state": "paid", "{b}state": "paid", "lost": "x", "lost-pipelined": "x", "watched": "<nil>", "payee": "1"},
+		expectValues(t, map[string]string{"{a}state": "paid", "{b}state": "paid", "lost": "x", "lost-pipelined": "x", "watched": "acknowledged", "payee": "1"},
 			"set {a}state pending", "set {b}state pending", "multi", "txn pay")
 }
 

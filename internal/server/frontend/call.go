@@ -206,9 +206,6 @@ func (c *call) runsAlone() bool {
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
 	c.admission.Finish()
-	if c.request.Err != nil {
-		c.pipeline.connection.server.store.Unwatch(c.request.Watches)
-	}
 	c.pipeline.connection.server.releaseLargeTransaction(c)
 	replies := c.request.Replies
 	if c.kind == callTransaction {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 const (
@@ -35,13 +36,13 @@ type connection struct {
 	// socket is tcpSocket, or a TLS connection over it.
 	socket, tcpSocket net.Conn
 	// ctx ends when the connection is aborted or the server closes.
-	ctx                   context.Context
-	cancel                context.CancelFunc
-	pipeline              pipeline
-	memoryBytes           atomic.Int64
-	readCount             atomic.Uint64 // number of the last socket read; see countRead
-	isAborted             atomic.Bool
-	readStall, writeStall stallTimer
+	ctx                      context.Context
+	cancel                   context.CancelFunc
+	pipeline                 pipeline
+	memoryBytes              atomic.Int64
+	readCount                atomic.Uint64 // number of the last socket read; see countRead
+	isAborted, hasInputEnded atomic.Bool
+	readStall, writeStall    stallTimer
 	// publishedSession is a recent copy of session, guarded by sessionMutex.
 	publishedSession session
 	sessionMutex     sync.Mutex
@@ -69,6 +70,8 @@ type connection struct {
 	spareCalls        *callList
 	order             orderTracker
 	multi             multiState
+	// execWatches are those of the last EXEC, until the client shows that it will not resend it.
+	execWatches []kv.Watch
 }
 
 func newConnection(server *Server, tcpSocket net.Conn, id int64) *connection {
@@ -99,12 +102,13 @@ func (c *connection) serve() {
 	}()
 	c.readRequests()
 	c.submitBatch()
-	c.resetMulti()
+	watches := c.takeWatches()
 	c.returnOverdraft()
 	c.reader = nil
 	c.addMemory(-c.input.reservedBytes)
 	c.pipeline.close()
 	<-writerDone
+	c.server.store.AbandonWatches(watches)
 	c.pipeline.releaseFailedKeyCharges()
 	if c.isClosing {
 		closeAfterReplies(c.socket)
@@ -223,7 +227,6 @@ func (c *connection) enqueue(call *call) {
 		}
 		if err != nil {
 			c.server.releaseLargeTransaction(call)
-			c.server.store.Unwatch(call.request.Watches)
 			c.pipeline.recordLocalRefusal(call, err, false)
 			call.setError(err)
 		}

@@ -68,7 +68,7 @@ func translateError(err error, isWrite bool) error {
 		return errClosing
 	case errors.Is(err, kv.ErrLoading):
 		return replyError("LOADING A restore is replacing the contents of the cluster")
-	case errors.Is(err, multiraft.ErrUnknown), errors.Is(err, multiraft.ErrNotLeader),
+	case errors.Is(err, multiraft.ErrUnknown), errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, kv.ErrUnfinishedWatch),
 		errors.Is(err, multiraft.ErrNotProposed), errors.Is(err, multiraft.ErrDiskFull), errors.Is(err, kv.ErrConflict), errors.Is(err, pace.ErrOverloaded):
 		return replyError("TRYAGAIN Not applied: " + err.Error())
 	default:

@@ -215,7 +215,11 @@ func (f *fakeStore) countHeld() (count int) {
 	return count
 }
 
-func (f *fakeStore) Watch(base.GroupID, [][]byte) (kv.Watch, error)            { return kv.Watch{}, nil }
+func (f *fakeStore) AddWatch(base.GroupID, [][]byte, *kv.WatchOwner) (kv.Watch, error) {
+	return kv.Watch{}, nil
+}
+
+func (f *fakeStore) AbandonWatches([]kv.Watch)                                 {}
 func (f *fakeStore) Unwatch([]kv.Watch)                                        {}
 func (f *fakeStore) CountKeys(context.Context, base.Generation) (int64, error) { return 0, nil }
 func (f *fakeStore) IsEmpty(base.GroupID) bool                                 { return false }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -40,6 +41,8 @@ type multiState struct {
 	watchedKeys   [][]byte
 	watchedSlots  slotSet // the first slot of each watched shard
 	watchedBytes  int
+	// execSequence receives the sequence of the EXEC of watches. Their owners read it.
+	execSequence *atomic.Uint64
 	// refusedWatch is the last WATCH that was refused. It fails an EXEC that was pipelined behind it.
 	refusedWatch *failure
 }
@@ -95,6 +98,7 @@ func (c *connection) resetMulti() {
 }
 
 func handleMulti(c *connection, call *call, _ [][]byte) error {
+	c.releaseExecWatches()
 	c.multi.isOpen = true
 	if !c.multi.refusedWatch.coversRead(call.readNumber) {
 		c.multi.refusedWatch = nil
@@ -127,6 +131,7 @@ func handleWatch(c *connection, call *call, arguments [][]byte) (err error) {
 		return newReplyError("ERR watches exceed the limit of %d WATCH commands or %s", maxWatchCount, resp.FormatSize(resp.MaxRequestBytes))
 	}
 	c.waitForAllCalls()
+	c.releaseExecWatches()
 	if watchedBytes > c.server.getShareBytes() && c.server.Memory.IsFull() {
 		return errNoMemory
 	}
@@ -134,7 +139,7 @@ func handleWatch(c *connection, call *call, arguments [][]byte) (err error) {
 	if err != nil {
 		return err
 	}
-	watch, err := c.server.store.Watch(group, arguments[1:])
+	watch, err := c.server.store.AddWatch(group, arguments[1:], c.newWatchOwner())
 	if err != nil {
 		return err
 	}
@@ -150,6 +155,7 @@ func handleWatch(c *connection, call *call, arguments [][]byte) (err error) {
 // handleUnwatch has no effect inside EXEC, which consumes the watches itself.
 func handleUnwatch(c *connection, call *call, _ [][]byte) error {
 	if !c.multi.isOpen {
+		c.releaseExecWatches()
 		c.releaseWatches()
 	}
 	call.setOK()
@@ -222,7 +228,7 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 	if !c.multi.isOpen {
 		return replyError("ERR EXEC without MULTI")
 	}
-	defer c.resetMulti()
+	defer c.finishMulti()
 	call.isWatched = c.multi.isWatched()
 	// As in Valkey, the queued keys share a slot, and watched keys need only be replicated with it.
 	slots, shards := c.multi.queuedSlots, c.multi.watchedSlots
@@ -274,7 +280,8 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 		return nil
 	}
 	call.kind, call.byteCount = callExec, callOverheadBytes+c.multi.getMemoryBytes()
-	call.request.Watches, call.watchedKeys, c.multi.watches = c.multi.watches, c.multi.watchedKeys, nil
+	call.request.Watches, call.watchedKeys = c.multi.watches, c.multi.watchedKeys
+	call.request.Sender = c.newExecSender()
 	return nil
 }
 

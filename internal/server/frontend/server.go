@@ -78,8 +78,9 @@ type Store interface {
 	SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int)
 	SubmitPrefixScan(maxReadBytes int, request *kv.Request, scan kv.PrefixScan) (count, readBytes int)
 	MeasureValues(*kv.Request) int
-	Watch(group base.GroupID, keys [][]byte) (kv.Watch, error)
+	AddWatch(group base.GroupID, keys [][]byte, owner *kv.WatchOwner) (kv.Watch, error)
 	Unwatch([]kv.Watch)
+	AbandonWatches([]kv.Watch)
 	ScanKeys(kv.KeyScan) (kv.KeyPage, error)
 	IsEmpty(base.GroupID) bool
 	CountKeys(context.Context, base.Generation) (int64, error)

@@ -70,6 +70,8 @@ func handleNoEffect(_ *connection, call *call, _ [][]byte) error {
 
 func handleQuit(c *connection, call *call, _ [][]byte) error {
 	c.isClosing = true
+	c.releaseExecWatches()
+	c.releaseWatches()
 	call.setOK()
 	return nil
 }

@@ -138,7 +138,6 @@ func (s *submitter) submitReads(first *call, submit func(maxReadBytes int) (coun
 
 // failCall finishes a call that was not submitted.
 func (c *connection) failCall(call *call, err error) {
-	c.server.store.Unwatch(call.request.Watches)
 	call.setFailure(err)
 	call.Complete()
 }

@@ -84,8 +84,3 @@ func (s *Service) proposeUnwatch(group base.GroupID, sequence uint64) {
 		})
 	})
 }
-
-// Watch is AddWatch without an owner.
-func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
-	return s.AddWatch(group, keys, nil)
-}

@@ -22,12 +22,12 @@ async function checkWatchPrecedesLaterCommands() {
 }
 
 async function checkWatchesOnTwoConnectionsFailMulti() {
-  await client.cluster.watch("{redirected}first");
-  await assert.rejects(client.cluster.watch("redirected"), /MOVED/);
-  await client.cluster.set("{redirected}first", 1);
+  await client.cluster.watch("{two}first");
+  await client.cluster.set("{two}first", 1);
   await client.cluster.append("lost-watch", "x").catch(() => {});
   await waitForConnection();
-  await assert.rejects(setWatchedKey("{redirected}second"), /TRYAGAIN/);
+  await client.cluster.watch("{two}second");
+  assert.equal(await client.cluster.multi().mset("{two}first", 2, "{two}second", 2).exec(), null);
 }
 
 await client.cluster.pipeline().set("{a}state", "pending").set("{a}state", "paid").exec();
@@ -36,7 +36,9 @@ await client.cluster.append("lost", "x").catch(() => {});
 await waitForConnection();
 await client.cluster.pipeline().append("lost-pipelined", "x").exec();
 await waitForConnection();
-await setWatchedKey("watched").catch(() => {});
+await client.cluster.watch("watched");
+await client.cluster.set("watched", "acknowledged");
+await client.cluster.multi().set("watched", 1).exec().catch(() => {});
 await waitForConnection();
 await checkWatchPrecedesLaterCommands();
 await checkWatchesOnTwoConnectionsFailMulti();

@@ -10,10 +10,11 @@ import redis
 from example import connect, transfer
 
 
-def set_watched_key(client: redis.RedisCluster, key: str) -> list:
+def set_watched_key(client: redis.RedisCluster, key: str, is_changed: bool = False) -> list:
     with client.pipeline(transaction=True) as pipeline:
         pipeline.watch(key)
-        pipeline.get(key)
+        if is_changed:
+            pipeline.set(key, "acknowledged")
         pipeline.multi()
         return pipeline.set(key, 1).execute()
 
@@ -81,8 +82,8 @@ def main() -> None:
         client.set("starting", 1)
     with contextlib.suppress(redis.ConnectionError):
         client.append("lost", "x")
-    with contextlib.suppress(redis.ConnectionError):
-        set_watched_key(client, "watched")
+    with contextlib.suppress(redis.ConnectionError, redis.exceptions.TryAgainError):
+        set_watched_key(client, "watched", is_changed=True)
     assert set_watched_key(client, "other") == ["OK"]
     increment_in_watch_loop(client, "moved")
     assert client.exists("moved", "other") == 2

@@ -6,3 +6,6 @@ import "net"
 
 // getTotalReceivedBytes returns 0, so only on Linux a failed write covers input that has not been read.
 func getTotalReceivedBytes(net.Conn) uint64 { return 0 }
+
+// hasUnacknowledgedOutput returns false, so the replies of an open connection count as delivered.
+func hasUnacknowledgedOutput(net.Conn) bool { return false }

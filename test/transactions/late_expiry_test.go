@@ -3,6 +3,7 @@ package transactions
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,5 +34,24 @@ func TestCutOfASlowShardHasNoOverdueKey(t *testing.T) {
 		if overdue := snapshot.CutTime.Sub(getExpiryTime(index)); isPresent && overdue > tolerance || !isPresent && overdue < -tolerance {
 			t.Fatalf("key %d: present = %t, %v after its expiry time", index, isPresent, overdue)
 		}
+	}
+}
+
+// The shards learn the outcome only after the cut, which therefore has the intents.
+func TestCutHasNoOverdueKeyOfACommittedTransaction(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	for _, node := range c.Nodes() {
+		c.SetFaultPoints(node, fault.Point{Name: "txn.resolve", Action: fault.ActionSleep, Duration: 3 * time.Second})
+	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	sender.Go(func() {
+		c.client.Do(t.Context(), "TXN", "id", "SET", "{a}due", 1, "PEXPIRE", "{a}due", 100, "SET", "{b}due", 1, "PEXPIRE", "{b}due", 100, "SET", "{b}kept", 1)
+	})
+	c.waitForTrigger(c.FindLeader("id"), "txn.resolve")
+	time.Sleep(600 * time.Millisecond)
+	dump := c.MustRun("snapshot", "dump", c.MustCreateSnapshot().ID, "--repository", c.Repository)
+	if bytes.Contains(dump, []byte("}due")) || !bytes.Contains(dump, []byte("{b}kept")) {
+		t.Errorf("contents = %s, expected only {b}kept", dump)
 	}
 }

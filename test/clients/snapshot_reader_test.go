@@ -145,16 +145,26 @@ func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T)
 	}
 	salvage := contentstest.NewBuilder(t, target, "c"+repository.SalvageSuffix, 64)
 	salvage.AddStagedTransactions()
+	publishCounted := func(clusterID string, isPartial bool) string {
+		counted := contentstest.NewBuilder(t, target, clusterID, 64)
+		counted.TransactionChecksum = new(counted.AddCountedTransactions(isPartial))
+		return counted.Publish()
+	}
+	type summary struct {
+		devcluster.Verification
+		HasWholeTransactions bool `json:"has_whole_transactions"`
+	}
 	fixture := filepath.Join(clustertest.FindModuleRoot(t), "test/formats/testdata/0.1.0/repository")
 	for selector, directory := range map[string]string{
 		"@2027-01-01T01:00:00.000000017+01:00": directory, "@now": directory, salvage.Publish(): salvageDirectory, "jrl3cisb2qun-000004": fixture,
+		publishCounted("whole", false): salvageDirectory, publishCounted("partial", true): salvageDirectory,
 	} {
 		actual, readerErr := runPythonReader(t, directory, selector)
-		expected, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "snapshot", "verify", selector, "--repository", directory, "--json")
+		expected, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "snapshot", "verify", selector, "--repository", directory, "--json", "--allow-partial")
 		if err := errors.Join(readerErr, err); err != nil {
 			t.Fatal(err)
 		}
-		if clustertest.DecodeJSON[devcluster.Verification](t, actual) != clustertest.DecodeJSON[devcluster.Verification](t, expected) {
+		if clustertest.DecodeJSON[summary](t, actual) != clustertest.DecodeJSON[summary](t, expected) {
 			t.Errorf("%s: the Python reader computed %s, expected %s", selector, actual, expected)
 		}
 	}

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"encoding/binary"
+	"reflect"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -19,6 +20,12 @@ func planChecksum(manifest repository.Manifest, isMarked bool, version base.Clus
 	default:
 		return new(manifest.GetRestoredChecksum())
 	}
+}
+
+// stagesSameRecords reports whether the shards that were staged for p serve for other. Those from before
+// `upgrade finalize` have no shares, and would make the total wrong beside shards that do.
+func (p Plan) stagesSameRecords(other Plan) bool {
+	return p.SnapshotID == other.SnapshotID && p.ManifestHash == other.ManifestHash && reflect.DeepEqual(p.TransactionChecksum, other.TransactionChecksum)
 }
 
 // ComputeShare returns the record.Header.TransactionSum with which shard is staged.

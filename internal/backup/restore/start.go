@@ -129,7 +129,7 @@ func (c *Coordinator) forgetRefusedStart(requestID string) error {
 func (c *Coordinator) assignGeneration(change *stateChange, operation *Operation, planned *storedPlacement) error {
 	layout := &planned.Layout
 	retained := change.Retained
-	operation.IsResumed = retained != nil && retained.SnapshotID == operation.SnapshotID && retained.ManifestHash == operation.ManifestHash &&
+	operation.IsResumed = retained != nil && retained.stagesSameRecords(operation.Plan) &&
 		retained.Generation >= layout.Generation && retained.Generation > change.notice.AbandonedGeneration
 	if operation.IsResumed {
 		staged, err := c.loadPlacement(retainedKey)

@@ -27,30 +27,34 @@ var expectedFailures = map[string]string{}
 var mutants []mutant
 
 func TestRemovingASafetyMechanismFailsATest(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			requireFailure(t, m, expectedFailures[m.name])
+		})
+	}
+}
+
+func requireFailure(t *testing.T, m mutant, expectedFailure string) {
 	root, err := filepath.Abs("../..")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, m := range mutants {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			runTests := func(stopFlag string) string {
-				command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", stopFlag, "-overlay", writeOverlay(t, root, m)}, m.testArguments...)...)
-				command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=2")
-				output, _ := command.CombinedOutput()
-				return string(output)
-			}
-			output, pattern := runTests("-failfast"), regexp.MustCompile(expectedFailures[m.name])
-			if !strings.Contains(output, "--- FAIL") {
-				t.Fatalf("no test fails without the %s:\n%s", m.name, output)
-			}
-			// A mutant can violate several checks, so the first failing seed need not show the expected one.
-			if !pattern.MatchString(output) && !pattern.MatchString(runTests("-failfast=false")) {
-				t.Fatalf("no failure without the %s matches %q; the first is:\n%s", m.name, pattern, output)
-			}
-			t.Logf("%.400s", output)
-		})
+	runTests := func(stopFlag string) string {
+		command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", stopFlag, "-overlay", writeOverlay(t, root, m)}, m.testArguments...)...)
+		command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=2")
+		output, _ := command.CombinedOutput()
+		return string(output)
 	}
+	output, pattern := runTests("-failfast"), regexp.MustCompile(expectedFailure)
+	if !strings.Contains(output, "--- FAIL") {
+		t.Fatalf("no test fails without the %s:\n%s", m.name, output)
+	}
+	// A mutant can violate several checks, so the first failing seed need not show the expected one.
+	if !pattern.MatchString(output) && !pattern.MatchString(runTests("-failfast=false")) {
+		t.Fatalf("no failure without the %s matches %q; the first is:\n%s", m.name, pattern, output)
+	}
+	t.Logf("%.400s", output)
 }
 
 func writeOverlay(t *testing.T, root string, m mutant) string {

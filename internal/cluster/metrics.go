@@ -7,6 +7,7 @@ import (
 )
 
 var (
+	partialMetric         = prometheus.NewDesc("stillpoint_cluster_partial_transactions", "1 while transactions are partial, and cuts are therefore PARTIAL.", nil, nil)
 	topologyVersionMetric = prometheus.NewDesc("stillpoint_cluster_topology_version", "Version of this node's topology.", nil, nil)
 	isCoordinatorMetric   = prometheus.NewDesc("stillpoint_cluster_is_coordinator", "1 on the coordinator, else 0.", nil, nil)
 	quarantineMetric      = prometheus.NewDesc("stillpoint_cluster_quarantined_states", "Quarantined states in this node's data directory.", nil, nil)
@@ -24,7 +25,7 @@ func (m *Member) registerMetrics() {
 type metricsCollector struct{ member *Member }
 
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{topologyVersionMetric, isCoordinatorMetric, quarantineMetric, nodeCountMetric, deadLinkMetric, shardCountMetric} {
+	for _, description := range []*prometheus.Desc{topologyVersionMetric, isCoordinatorMetric, quarantineMetric, nodeCountMetric, deadLinkMetric, shardCountMetric, partialMetric} {
 		descriptions <- description
 	}
 }
@@ -56,6 +57,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit(shardCountMetric, status.UnavailableShardCount, "unavailable")
 	emit(shardCountMetric, status.UnderReplicatedShardCount, "under_replicated")
 	emit(deadLinkMetric, len(status.DeadLinks))
+	emit(shardCountMetric, status.RefusingShardCount, "refusing")
+	emit(partialMetric, map[bool]int{true: 1}[status.HasPartialTransactions])
 	emit(shardCountMetric, status.ZoneDependentShardCount, "zone_dependent")
 	emit(shardCountMetric, status.MovingShardCount, "moving")
 }

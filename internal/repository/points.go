@@ -284,8 +284,8 @@ func (r *Repository) visitRun(ctx context.Context, clusterID string, run Run, vi
 // RecoveryWindow is the period that the recovery points of a cluster cover.
 type RecoveryWindow struct {
 	ClusterID    string    `json:"cluster_id"`
-	EarliestTime time.Time `json:"earliest_time"`
-	LatestTime   time.Time `json:"latest_time"`
+	EarliestTime time.Time `json:"earliest_time,omitzero"`
+	LatestTime   time.Time `json:"latest_time,omitzero"`
 	// LatestID names the newest point, which leaves Replaced when its restore fails.
 	LatestID string `json:"latest_id,omitempty"`
 	Gaps     []Gap  `json:"gaps"`

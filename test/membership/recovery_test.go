@@ -267,7 +267,7 @@ func TestSnapshotsWaitForTheReportAndReplacementsOfAllSeedsJoin(t *testing.T) {
 	// The lost nodes leave the topology once the three survivors have all of their replicas.
 	waitForStatus(t, c, func(status health.Status) bool { return len(status.Nodes) == len(survivors) })
 	_, err := c.RunAdmin(t.Context(), "snapshot", "create", "--max-attempts", "2")
-	requireFailure(t, err, 1, "has not finished its report")
+	requireFailure(t, err, 1, "are still being completed")
 	for _, node := range survivors {
 		c.SetFaultPoints(node)
 	}

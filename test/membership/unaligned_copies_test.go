@@ -59,6 +59,9 @@ func (u unalignedCopies) startFromCopies(areVolumeSnapshots bool) {
 			u.Must(node.RollBackDisk(node.DataDirectory + "-copy"))
 		}
 	}
+	if _, err := os.Stat(filepath.Join(u.Repository, "witness")); err == nil {
+		u.acceptDisks(u.Nodes()...) // They are behind their records.
+	}
 	u.Must(u.StartNodes())
 }
 

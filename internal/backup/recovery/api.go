@@ -57,6 +57,8 @@ type Report struct {
 	IsLate bool `json:"is_late,omitempty"`
 	// IsCounted is set if the checksum counts every transaction that the shards may have lost.
 	IsCounted bool `json:"is_counted,omitempty"`
+	// SystemTerm is the recovery term of the system group that has stored the report.
+	SystemTerm uint64 `json:"system_term,omitempty"`
 
 	// The next fields describe the cluster at the time of a response, and are not stored.
 

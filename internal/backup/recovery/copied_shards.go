@@ -265,7 +265,7 @@ func (s *Service) scheduleRedo(coordinator *cluster.Coordinator, current *topolo
 func planRedoOfCopies(coordinator *cluster.Coordinator, previous Report, shards []base.ShardID, startMillis int64) (Report, system.Update, error) {
 	current := coordinator.GetTopology()
 	finished, _, err := selectFindings(coordinator, previous)
-	pending, report := current.GetPendingRedo(), Report{Generation: current.Generation, Transactions: []Suspect{}, IsCounted: true}
+	pending, report := current.GetPendingRedo(), Report{Generation: current.Generation, Transactions: []Suspect{}, IsCounted: true, SystemTerm: getSystemTerm(current)}
 	isUnfinished := isRedoUnchecked(current) || previous.isPending()
 	if previous.Generation == current.Generation && (isUnfinished || current.HasPartialTransactions()) {
 		report = previous

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -16,6 +17,11 @@ import (
 // lateRedoTimeout bounds the time for which a late redo keeps all shards from serving.
 const lateRedoTimeout = 30 * time.Second
 
+// lateRedoStartMillis is the topology.PendingRedo.StartMillis of a late redo, whose shards may lack writes of any age.
+const lateRedoStartMillis = 1
+
+func isLateRedo(pending topology.PendingRedo) bool { return pending.StartMillis == lateRedoStartMillis }
+
 // scheduleLateRedo also records the nonzero total, so that no second redo follows. The caller holds s.mutex.
 func (s *Service) scheduleLateRedo(coordinator *cluster.Coordinator, previous Report) error {
 	current := coordinator.GetTopology()
@@ -23,7 +29,7 @@ func (s *Service) scheduleLateRedo(coordinator *cluster.Coordinator, previous Re
 	for shard := range current.Shards {
 		shards = append(shards, shard)
 	}
-	report, update, err := planRedoOfCopies(coordinator, previous, shards, 0)
+	report, update, err := planRedoOfCopies(coordinator, previous, shards, lateRedoStartMillis)
 	if err != nil {
 		return err
 	}

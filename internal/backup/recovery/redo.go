@@ -33,7 +33,7 @@ type redoRun struct {
 	leaders map[base.ShardID]base.NodeID
 	// hasAllEvidence is that of redoPlan.
 	hasAllEvidence bool
-	// isLate is that of the Report.
+	// isLate is the result of isLateRedo.
 	isLate bool
 	// listed has the suspects of the report.
 	listed []Suspect

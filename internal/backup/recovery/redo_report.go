@@ -104,7 +104,7 @@ func (s *Service) endRedo(coordinator *cluster.Coordinator, pending topology.Pen
 // runRedo completes the transactions of pending.Shards.
 func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
 	report, err := loadReport(coordinator) // It is at least as new as pending.
-	if err == nil && report.IsLate {
+	if isLateRedo(pending) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, lateRedoTimeout-fault.Now().Sub(report.CopyStartTime).Abs())
 		defer cancel()
@@ -126,7 +126,7 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 		}
 	}
 	run := redoRun{suspectSearch: &s.search, PendingRedo: pending, leaders: leaders, hasAllEvidence: report.UnlistedUntil.IsZero(), freeBytes: int(s.MemoryBytes / 4)}
-	run.listed, run.isLate = report.Transactions, report.IsLate
+	run.listed, run.isLate = report.Transactions, isLateRedo(pending)
 	if run.watermarks, err = loadWatermarks(coordinator); err != nil {
 		return err
 	}

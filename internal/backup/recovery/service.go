@@ -324,7 +324,10 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 			total, _ := s.computeTotal(ctx, current.Generation) // After a failure, `status` shows the result of a later round.
 			report.HasPartialTransactions = total != 0
 		}
-		report.addUnrepaired(finished, report.HasPartialTransactions, func(time.Time) bool { return false })
+		if report.HasPartialTransactions {
+			finished.EarlierUnlistedUntil = fault.Now().UTC() // The system group may have missed a later report.
+			report.addUnrepaired(finished, true, nil)
+		}
 		return report, nil
 	}
 	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && isRedoUnchecked(current))
@@ -336,11 +339,14 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })
 	if !isUnconfirmed {
 		report.addPartialSources()
+	} else if previous.SystemTerm != getSystemTerm(current) {
+		report.EarlierUnlistedUntil = fault.Now().UTC()
 	}
 	report.dropDoubtfulWatermarks()
+	report.SystemTerm = getSystemTerm(current)
 	update := system.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	unfinishedRedo := current.GetPendingRedo()
-	if previous.IsLate {
+	if isLateRedo(unfinishedRedo) {
 		unfinishedRedo.Shards, update.Deletes = nil, []string{topology.PendingRedoKey} // Shards that have served must have no other redo.
 	}
 	pending := planPendingRedo(report, previous, unfinishedRedo)

@@ -44,11 +44,16 @@ func (r *Report) isContinuedBy(current *topology.Topology, restored restore.Plan
 	return restored.MayHavePartialTransactions && isOwnCut && isLater && isFirstRestore
 }
 
+func getSystemTerm(current *topology.Topology) uint64 {
+	return current.GetShard(topology.SystemShard).RecoveryTerm
+}
+
 // describeCluster sets the fields of r that are not stored.
 func (r *Report) describeCluster(current *topology.Topology) {
 	r.HasPartialTransactions, r.RefusingShards = current.HasPartialTransactions(), current.ListRefusingShards()
-	if r.HasPartialTransactions && r.IsFinal && !r.NeedsRepair() {
-		r.EarlierUnlistedUntil = fault.Now().UTC() // The list was in a report that a restore or a recovery has lost.
+	mayLackReport := !r.NeedsRepair() || r.SystemTerm != getSystemTerm(current)
+	if r.HasPartialTransactions && r.IsFinal && mayLackReport {
+		r.EarlierUnlistedUntil = fault.Now().UTC()
 	}
 }
 

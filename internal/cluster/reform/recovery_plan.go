@@ -225,8 +225,13 @@ func countSurvivingVoters(survivors []ReplicaLog, voters []base.ReplicaID) (coun
 
 // isMajorityLost tells a group that cannot elect a leader from one that is about to.
 func isMajorityLost(shard *topology.Shard, survivors []ReplicaLog, absentNodes []base.NodeID) bool {
-	if !slices.ContainsFunc(survivors, ReplicaLog.hasState) && slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsHaltedLeader && slices.Contains(shard.Replicas, log.Replica) }) {
-		return true // No replica can repair the leader.
+	if !slices.ContainsFunc(survivors, ReplicaLog.hasState) {
+		listed := slices.DeleteFunc(slices.Clone(survivors), func(log ReplicaLog) bool { return !slices.Contains(shard.Replicas, log.Replica) })
+		// Disks from before a restore lack its shards, so all replicas can await a state transfer.
+		areAllWaiting := len(listed) == len(shard.Replicas) && !slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive })
+		if areAllWaiting || slices.ContainsFunc(listed, func(log ReplicaLog) bool { return log.IsHaltedLeader }) {
+			return true // No replica can give the others a state.
+		}
 	}
 	hasDamage := slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsDamaged })
 	if slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive }) || len(absentNodes) == 0 && !hasDamage && shard.RecoverySource == "" {

@@ -108,7 +108,9 @@ func (c *connection) serve() {
 	c.addMemory(-c.input.reservedBytes)
 	c.pipeline.close()
 	<-writerDone
-	c.server.store.AbandonWatches(watches)
+	if len(watches) > 0 { // A starting node has no store.
+		c.server.store.AbandonWatches(watches)
+	}
 	c.pipeline.releaseFailedKeyCharges()
 	if c.isClosing {
 		closeAfterReplies(c.socket)

@@ -39,7 +39,11 @@ func (r *recorder) getStore() witness.Store { return r.Witness.GetStore(r.GetTop
 
 // mayWriteRecords reports whether the records are known not to belong to another running copy of the cluster.
 func (r *recorder) mayWriteRecords() bool {
-	return r.Witness.IsOwner(r.GetTopology()) || r.permittedStoreID.Load() == r.getStore().GetID()
+	current := r.GetTopology()
+	if !current.ClusterVersion.Supports(base.FeatureStartClaims) {
+		return true // No peer can tell a starting node that the running cluster is its own.
+	}
+	return r.Witness.IsOwner(current) || r.permittedStoreID.Load() == r.getStore().GetID()
 }
 
 func (r *recorder) permitWrites(store witness.Store) { r.permittedStoreID.Store(store.GetID()) }

@@ -128,7 +128,7 @@ func TestRolledBackVolumeWaitsForAPeerWhoseStateWasMovedAside(t *testing.T) {
 		// The warning repeats only if the wait has outlasted many answers of the empty server.
 		clustertest.WaitUntil(t, func() error {
 			log, err := os.ReadFile(r.rolledBack.LogPath)
-			if count := bytes.Count(log, []byte("no node that saw this one stop has answered")); count < 2 {
+			if count := bytes.Count(log, []byte("so the node waits for nodes [1]")); count < 2 {
 				return errors.Join(err, fmt.Errorf("%d warnings of the waiting node, expected 2", count))
 			}
 			return nil

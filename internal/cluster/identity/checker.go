@@ -62,7 +62,7 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	stored, history := c.claims.getClaims(), c.Host.GetHistory()
 	c.openTime, c.start = time.Now(), newStart(disk{
 		self: c.GetID(), history: history, contacts: c.Host.GetContacts(),
-		claim: stored.Own, isClaimPending: stored.IsPending, isClaimLost: isClaimLost,
+		claim: stored.Own, isClaimPending: stored.IsPending, isClaimLost: isClaimLost, abandonedSequence: stored.AbandonedSequence,
 		isCopy: isCopy || isClaimLost, isBehind: stored.BehindSequence != 0 && stored.BehindSequence >= history.Durable,
 	})
 	c.isAcceptedInAdvance = hasAcceptance(c.Config.Directory)
@@ -166,7 +166,13 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	if c.warnings[pending.reason] == nil {
 		c.warnings[pending.reason] = &rate.Sometimes{Interval: warningInterval}
 	}
-	c.warnings[pending.reason].Do(func() { c.Logger.Warn(waitErr.Error(), "repository_error", repositoryError) })
+	c.warnings[pending.reason].Do(func() {
+		if repositoryError == "" {
+			c.Logger.Warn(waitErr.Error())
+		} else {
+			c.Logger.Warn(waitErr.Error(), "repository_error", repositoryError)
+		}
+	})
 	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
 }
 
@@ -177,7 +183,7 @@ func (c *checker) admitProcess() error {
 			return err
 		}
 	}
-	if err := c.claims.markAsAdmitted(); err != nil {
+	if err := c.claims.markAsAdmitted(c.start.abandonedSequence); err != nil {
 		return err
 	}
 	discardAcceptance(c.Config.Directory)

@@ -27,8 +27,10 @@ type storedClaims struct {
 	Own       witness.Claim `json:"own"`
 	IsPending bool          `json:"is_pending,omitempty"`
 	// BehindSequence is the end of a log that was found to be behind the records, or 0.
-	BehindSequence uint64                        `json:"behind_sequence,omitempty"`
-	Peers          map[base.NodeID]witness.Claim `json:"peers,omitempty"`
+	BehindSequence uint64 `json:"behind_sequence,omitempty"`
+	// AbandonedSequence is the highest sequence in the records that an operator has given up.
+	AbandonedSequence uint64                        `json:"abandoned_sequence,omitempty"`
+	Peers             map[base.NodeID]witness.Claim `json:"peers,omitempty"`
 }
 
 // claimStore keeps storedClaims in the data directory. It is safe for concurrent use.
@@ -103,9 +105,9 @@ func (s *claimStore) markAsBehind(sequence uint64) error {
 	})
 }
 
-func (s *claimStore) markAsAdmitted() error {
+func (s *claimStore) markAsAdmitted(abandonedSequence uint64) error {
 	return s.updateClaims(func(claims *storedClaims) bool {
-		claims.IsPending, claims.BehindSequence = false, 0
+		claims.IsPending, claims.BehindSequence, claims.AbandonedSequence = false, 0, abandonedSequence
 		return true
 	})
 }

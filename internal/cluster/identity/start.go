@@ -50,6 +50,8 @@ type disk struct {
 	isCopy bool
 	// isBehind is set once a record in the repository has shown a later state of the node.
 	isBehind bool
+	// abandonedSequence is that of storedClaims. While isBehind is set, it is what an acceptance would give up.
+	abandonedSequence uint64
 }
 
 // circumstances are the inputs of a start that can change from round to round.
@@ -149,7 +151,9 @@ func (s *start) handleRecord(node base.NodeID, record witness.Record) {
 		s.hasFinalState = record.IsStopped && record.Start.Number == s.claim.Number
 	}
 	// A sequence in a gap does not count: the disk was confirmed after that loss, and node may never update its record.
-	s.isBehind = s.isBehind || sequence > s.history.Durable
+	if sequence > max(s.history.Durable, s.abandonedSequence) {
+		s.isBehind, s.abandonedSequence = true, sequence
+	}
 }
 
 func (s *start) handleRepositoryError(err error) { s.repositoryErr = err }

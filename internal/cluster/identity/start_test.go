@@ -335,7 +335,7 @@ func TestStartWithoutAPeerWritesNoRecordBeforeTheObservation(t *testing.T) {
 
 func TestOperatorAcceptsADiskThatIsBehind(t *testing.T) {
 	w := newScriptedWitnesses(t)
-	w.records[1] = witness.Record{Start: witness.Claim{Number: 12}}
+	w.records[1] = witness.Record{Start: witness.Claim{Number: 12}, Sequence: 2 * diskSequence}
 	w.setAnswer(answerBehind, 2, 3, 4, 5, 6)
 	p := w.startProcess(newCrashedDisk())
 	p.expectRounds(time.Hour, wait{reasonJointRollback, nodeIDs{2, 3}})
@@ -343,6 +343,15 @@ func TestOperatorAcceptsADiskThatIsBehind(t *testing.T) {
 	p.expectRound(admit{})
 	if w.claims[2].Number != 13 {
 		t.Errorf("claim = %v, expected number 13", w.claims[2])
+	}
+
+	// The node restarts before it has written its log or its record.
+	p.isBehind, p.isClaimPending = false, false
+	for sequence, expected := range []action{admit{}, wait{reasonBehind, nodeIDs{3}}} {
+		w = newScriptedWitnesses(t)
+		w.records[1] = witness.Record{Sequence: 2*diskSequence + uint64(sequence)}
+		w.setAnswer(answerNone, 3)
+		w.startProcess(p.disk).expectRound(expected)
 	}
 }
 

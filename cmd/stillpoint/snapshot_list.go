@@ -93,7 +93,7 @@ func (h headCache) readVerificationTime(command *cobra.Command, source *reposito
 
 func formatVerificationTime(verificationTime time.Time) string {
 	if verificationTime.IsZero() {
-		return "never"
+		return "not recorded"
 	}
 	return verificationTime.Format(time.RFC3339)
 }

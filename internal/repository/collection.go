@@ -218,8 +218,9 @@ type keptObjects struct {
 
 func (k keptObjects) hasObject(key objectKey, _ Object) bool {
 	_, isReferenced := k.references[key]
-	return isReferenced || k.lastNumber > 0 && getAttemptNumber(key.snapshotID) <= k.lastNumber ||
-		k.firstLaterNumber > 0 && getAttemptNumber(key.snapshotID) >= k.firstLaterNumber
+	isEarlier := k.lastNumber > 0 && getAttemptNumber(key.snapshotID) <= k.lastNumber
+	isLater := k.firstLaterNumber > 0 && getAttemptNumber(key.snapshotID) >= k.firstLaterNumber
+	return isReferenced || isEarlier || isLater
 }
 
 // deleteGroup deletes the objects that the cuts of group refer to, as far as they can still be read, except

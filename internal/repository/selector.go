@@ -155,7 +155,8 @@ func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Ma
 		newest, err = s.repository.readPoint(ctx, head.withoutReplacedRuns(), acceptUntil(s.limit))
 	}
 	// Inside a run, the next cut is a recovery point after the limit.
-	if err != nil || newest != nil && !slices.ContainsFunc(head.Runs, func(run Run) bool { return run.Last.ID == newest.ID }) {
+	isInsideRun := newest != nil && !slices.ContainsFunc(head.Runs, func(run Run) bool { return run.Last.ID == newest.ID })
+	if err != nil || isInsideRun {
 		return newest, err
 	}
 	s.head, s.history = head, newSnapshotHistory(s.repository, head)
@@ -201,6 +202,7 @@ func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *M
 			return nil, "", err
 		}
 		for index, err := range slices.Backward(errs) {
+			isUnlisted := errors.Is(err, ErrNotFound) || errors.Is(err, ErrFailed)
 			switch manifest := &manifests[index]; {
 			case err == nil && manifest.CutTime.After(s.limit):
 				unreadableErr = nil
@@ -211,7 +213,7 @@ func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *M
 				if isSafety, err := NewSelector(s.repository).IsFormat1SafetySnapshot(ctx, *manifest); !isSafety {
 					return manifest, startID, cmp.Or(unreadableErr, err)
 				}
-			case err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrFailed) && !s.isRuledOut(ctx, ids[start+index]):
+			case err != nil && !isUnlisted && !s.isRuledOut(ctx, ids[start+index]):
 				unreadableErr = fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
 			}
 		}

@@ -93,11 +93,14 @@ func (s cutSearch) findRecordedSnapshot(ctx context.Context, found *Manifest) (*
 	}
 	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(s.history.snapshots), compareIDs)) {
 		snapshot := s.history.snapshots[id]
-		if snapshot.listing == nil || !s.mayBeSelected(snapshot) || found != nil && compareIDs(id, found.ID) <= 0 {
+		isNewer := found == nil || compareIDs(id, found.ID) > 0
+		if snapshot.listing == nil || !s.mayBeSelected(snapshot) || !isNewer {
 			continue
 		}
 		manifest, err := s.repository.readSnapshotManifest(ctx, id)
-		if errors.Is(err, ErrFailed) && (snapshot.lastVerdict == "" || s.hasFailedSinceHead(ctx, id)) || errors.Is(err, errDeleted) {
+		// After a repair in the history, an older failure record means that the record of the repair is lost.
+		isFailed := errors.Is(err, ErrFailed) && (snapshot.lastVerdict == "" || s.hasFailedSinceHead(ctx, id))
+		if isFailed || errors.Is(err, errDeleted) {
 			continue
 		}
 		if err != nil {

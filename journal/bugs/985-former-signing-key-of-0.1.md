@@ -10,7 +10,6 @@ of the earlier, intact snapshots replaced.
 **Failed attempt.** In 912271b and 64e0942, the upgrade and the scrub trusted a manifest whose hash an authentic record has as its predecessor.
 That trusted edited manifests (bug 987), which is worse, so it was undone. The chain also ended at a deletion from before the change, and at a FAILED snapshot (bug 989).
 
-**Open.** Those snapshots are FAILED in the catalog. They stay listed and can be verified, but the scrub does not read their packs, and retention skips them.
-The scrub's error names the signature. After a rotation, give the nodes the former key with `--public-key`.
+**Fix.** See [the design](../snapshots-of-0.1-without-trust.md).
 
-**Test.** snapshot `TestScrubNamesAnUntrustedSignature` and `TestKnownIssueScrubRejectsAManifestFromBeforeSigningInRelease01`.
+**Test.** `TestUnsignedManifestOfRelease01IsUntrustedAndNotDamaged`.

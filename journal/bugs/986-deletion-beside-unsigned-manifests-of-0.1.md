@@ -9,6 +9,6 @@
 
 **Failed attempt.** In fd8180d, the command followed the chain of hashes. It could then free the data of a retained snapshot (bug 988), so that was undone.
 
-**Open.** The command refuses to collect, which keeps all data.
+**Fix.** See [the design](../snapshots-of-0.1-without-trust.md).
 
-**Test.** repository `TestKnownIssueRetiredClusterLacksTheHashesOfUnsignedPredecessors`.
+**Test.** `TestSnapshotsOfRelease01WithoutTrustedSignaturesAreDeletedOneByOne`.

@@ -15,6 +15,11 @@ func init() {
 		{"signature of a marker", "markers.go", "(stored.isSigned || !needsSignature)", "(stored.isSigned || true)", "UnverifiedMarkers"},
 		{"exclusion of safety snapshots from latest", "manifest.go", "m.Kind != KindSafety && ", "", "SkipDataThatARestoreReplaced"},
 		{"refusal of an ambiguous latest", "clusters.go", "if len(choices) > 1 {", "if false {", "SharedRepository"},
+		{"refusal of a time before a nearer cut", "selector_nearest.go", `if next.ID == "" ||`, "if true ||", "NextCutIsNearer"},
+		{"recorded time of a scheduled snapshot", "selector_scheduled.go", "if actualTime.IsZero() {", "if true {", "ScheduledTime"},
+		{"references of an untrusted snapshot", "format1_collection.go", "manifest, c.format1Kept.references)", "manifest, objectSet{})", "WithoutTrustedSignatures"},
+		{"duration of a failing read", "object_store.go", ">= unreadableDuration", ">= 0", "OnlyIfTheyLast"},
+		{"shared reads of a pack", "check_pieces.go", "end+maxSkippedBytes", "start+1", "ShareARequest"},
 		{"reserve of a full directory", "envelope.go", "!base.IsDiskFull(err) ||", "true ||", "FullDirectory"},
 		{"larger blocks for long keys", "pack_writer.go", "if len(w.index) < largeIndexBytes {", "if true {", "ManyLongKeys"},
 	} {

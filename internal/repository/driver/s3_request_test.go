@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/aws/smithy-go"
 )
 
 func TestStalledRequestIsRepeatedInTime(t *testing.T) {
@@ -43,6 +45,24 @@ func TestSlowRequestThatMovesBytesIsNotRepeated(t *testing.T) {
 		})
 		if err != nil || tryCount != 1 {
 			t.Errorf("try count = %d with error %v, expected 1", tryCount, err)
+		}
+	})
+}
+
+func TestBackgroundRequestOutlastsThrottlingWithFewTries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, earlyTryCount := time.Now(), 0
+		_, _, err := runRequest(WithBackgroundPriority(t.Context()), &s3Bucket{}, hedged, func(context.Context) (bool, error) {
+			if time.Since(startTime) < time.Second {
+				earlyTryCount++
+			}
+			if time.Since(startTime) < 50*time.Second {
+				return false, &smithy.GenericAPIError{Code: "SlowDown"}
+			}
+			return true, nil
+		})
+		if err != nil || earlyTryCount > 4 {
+			t.Errorf("error = %v with %d tries in the first second, expected success and at most 4", err, earlyTryCount)
 		}
 	})
 }

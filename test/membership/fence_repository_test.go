@@ -18,7 +18,7 @@ import (
 func fenceMajority(t *testing.T, c *clustertest.Cluster) {
 	status, majority := getStatus(t, c), partitionedCluster{Cluster: c, t: t, isolated: c.Nodes()[:2]}
 	c.Nodes()[2].Kill()
-	c.Must(writeRecoveryFence(status, c.Nodes()[2]))
+	c.Must(writeRecoveryFence(t, status, c.Nodes()[2]))
 	testkit.WaitUntil(t, "the leases to end", func() bool {
 		return strings.Contains(fmt.Sprint(majority.runOnIsolatedNodes("SET", "key", "value")), "neither the coordinator nor the repository")
 	})
@@ -60,7 +60,7 @@ func TestLaterCoordinatorFencesTheFormerRepository(t *testing.T) {
 	c.Must(os.Rename(status.Repository+".volume", status.Repository))
 	c.Must(c.StartNodes())
 	testkit.WaitUntil(t, "a fence in the former repository", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "fence", "*"))
+		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "registers", "fence", "*"))
 		return len(paths) > 0
 	})
 }

@@ -41,7 +41,7 @@ func TestNewCoordinatorOfAFencedSideGrantsNoLeaseDuringItsFirstRead(t *testing.T
 		}
 	}
 	others[0].Kill()
-	c.Must(writeRecoveryFence(status, others[0]))
+	c.Must(writeRecoveryFence(t, status, others[0]))
 	for _, node := range others[1:] {
 		clustertest.WaitUntil(t, func() error {
 			if err := setOnNode(t, node, "key"); !strings.Contains(fmt.Sprint(err), "neither the coordinator nor the repository") {

@@ -3,7 +3,6 @@ package membership
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +15,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -89,16 +91,16 @@ func TestWitnessValuesOfACopyStopNoRollingRestart(t *testing.T) {
 	t.Parallel()
 	r := startWithOldKeys(t)
 	status := getStatus(t, r.Cluster)
-	directory := filepath.Join(status.Repository, "witness", status.ClusterID)
+	directory := filepath.Join(status.Repository, "witness", status.ClusterID, "registers")
 	var paths []string
 	testkit.WaitUntil(t, "each node to have a record", func() bool {
 		paths, _ = filepath.Glob(filepath.Join(directory, "nodes", "*"))
 		return len(paths) == 3
 	})
 	for _, path := range paths {
-		r.Must(os.WriteFile(filepath.Join(path, fmt.Sprintf("%020d-%020d-true", time.Now().UnixMilli(), 0)), nil, 0o600))
+		r.Must(openWitnessStore(status).WriteRecord(t.Context(), filepath.Base(path), witness.Record{Start: witness.Claim{Number: uint64(time.Now().UnixMilli())}, IsStopped: true}))
 	}
-	r.Must(writeRecoveryFence(status, r.holder))
+	r.Must(writeRecoveryFence(t, status, r.holder))
 	for _, node := range r.Nodes()[1:] {
 		r.Must(node.Restart())
 		waitUntilReady(t, node)
@@ -121,16 +123,29 @@ func TestCutOffSideIsFencedAfterItHasReplacedTheSurvivingVoter(t *testing.T) {
 		return isSettled(status) && !slices.Contains(status.SystemVoters, survivor.ID())
 	})
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", "key", "old") })
-	c.Must(writeRecoveryFence(status, survivor))
+	c.Must(writeRecoveryFence(t, status, survivor))
 	testkit.WaitUntil(t, "the leases to end", func() bool {
 		return strings.Contains(fmt.Sprint(c.runOnIsolatedNodes("GET", "key")), "neither the coordinator nor the repository")
 	})
 }
 
+// openWitnessStore returns the registers of a cluster that has never lost its incarnation.
+func openWitnessStore(status health.Status) witness.Store {
+	editor := topology.New(status.ClusterID, 1, status.Repository)
+	editor.ClusterVersion = base.MaxClusterVersion
+	return new(witness.Client).GetStore(editor.Topology)
+}
+
 // writeRecoveryFence writes what author publishes after it has re-formed the system group.
-func writeRecoveryFence(status cluster.Status, author *devcluster.Node) error {
-	directory := filepath.Join(status.Repository, "witness", status.ClusterID, "fence")
-	return errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-0-%d", time.Now().UnixMilli(), author.ID())), nil, 0o600))
+func writeRecoveryFence(t *testing.T, status health.Status, author *devcluster.Node) error {
+	store := openWitnessStore(status)
+	return store.WriteValue(t.Context(), store.GetFenceName(), witness.Value{Version: fmt.Sprintf("%020d-0-%d", time.Now().UnixMilli(), author.ID())})
+}
+
+// writeForeignPause writes the pause document of a history with a higher topology version.
+func writeForeignPause(t *testing.T, status health.Status, document []byte) error {
+	store := openWitnessStore(status)
+	return store.WriteValue(t.Context(), store.GetPauseName(), witness.Value{Version: fmt.Sprintf("%020d-%020d", 1, 1_000_000), Body: document})
 }
 
 func TestMovedClusterKeepsItsFenceAndRedirectsOnlyToAddresses(t *testing.T) {
@@ -157,7 +172,7 @@ func TestMovedClusterKeepsItsFenceAndRedirectsOnlyToAddresses(t *testing.T) {
 	waitForStatus(t, c, isSettled)
 	c.MustRunAdmin("snapshot", "settings", "--repository", filepath.Join(c.Directory, "next-repository"))
 	testkit.WaitUntil(t, "a fence where nodes that missed the move read it", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "fence", "*"))
+		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "registers", "fence", "*"))
 		return len(paths) > 0
 	})
 }
@@ -168,8 +183,7 @@ func TestCutOffMajorityAppliesAPauseOfWrites(t *testing.T) {
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "old") })
 	// A copy at the same addresses has resumed writes, at a higher topology version.
 	directories, err := filepath.Glob(filepath.Join(c.Repository, "witness", "*"))
-	directory := filepath.Join(directories[0], "write-pause-0")
-	c.Must(errors.Join(err, os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d", 1, 1_000_000)), nil, 0o600)))
+	c.Must(errors.Join(err, writeForeignPause(t, health.Status{ClusterID: filepath.Base(directories[0]), Repository: c.Repository}, nil)))
 	c.MustRun("pause-writes", "--admin", c.connected[0].AdminAddress)
 	if c.runOnIsolatedNodes("SET", c.key, "paused") == nil {
 		t.Error("the cut-off majority has acknowledged a write during the pause")
@@ -203,14 +217,28 @@ func TestCoordinatorReplacesThePauseOfAnAbandonedHistory(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
 	c.MustCreateSnapshot()
-	directory := filepath.Join(c.Repository, "witness", getStatus(t, c).ClusterID, "write-pause-0")
+	status := getStatus(t, c)
 	c.KillNodes()
-	c.Must(errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d", 1, 1_000_000)), []byte("{}"), 0o600), c.StartNodes()))
+	c.Must(errors.Join(writeForeignPause(t, status, []byte("{}")), c.StartNodes()))
+	store := openWitnessStore(status)
 	testkit.WaitUntil(t, "a later value without a pause", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(directory, fmt.Sprintf("%020d-*", 2)))
-		return slices.ContainsFunc(paths, func(path string) bool {
-			document, err := os.ReadFile(path)
-			return err == nil && len(document) == 0
-		})
+		value, err := store.ReadValue(t.Context(), store.GetPauseName())
+		return err == nil && strings.HasPrefix(value.Version, fmt.Sprintf("%020d-", 2)) && len(value.Body) == 0
 	})
+}
+
+// The survivor has not seen its cluster hold the incarnation since it restarted, so it may be a clone, and cannot fence.
+func TestRecoveryIsRefusedWhileUnfencedNodesRenewTheIncarnation(t *testing.T) {
+	t.Parallel()
+	c := partitionedCluster{Cluster: clustertest.Start(t, devcluster.Options{}, "faults"), t: t}
+	c.MustCreateSnapshot()
+	c.KillNodes()
+	c.Must(c.StartNodes())
+	for _, node := range c.Nodes() {
+		waitUntilReady(t, node)
+	}
+	c.isolateNodes(func(node *devcluster.Node) bool { return node != c.Nodes()[0] })
+	c.MustRun("snapshot", "create", "--admin", c.isolated[0].AdminAddress)
+	_, err := c.Run(clustertest.NewContext(t), "shard", "recover", "--stopped-nodes", "1,2,3", "--yes", "--admin", c.connected[0].AdminAddress)
+	requireFailure(t, err, 1, "the lost nodes are running")
 }

@@ -2,13 +2,11 @@ package membership
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
@@ -54,19 +52,4 @@ func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
 	waitForLog(t, r.rolledBack, "no node that saw this one stop has answered")
 	time.Sleep(3 * time.Second)
 	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
-}
-
-// The clone equals its original after a reboot.
-func TestKnownIssueVolumeCloneAtTheSameAddressesTakesTheSeries(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
-	series, node := getSeries(c.MustCreateSnapshot()), c.Nodes()[0]
-	rollback{Cluster: c, t: t}.saveVolumes(node)()
-	c.Must(node.Start())
-	waitForStatus(t, c, isSettled)
-	var violation error
-	if getSeries(c.MustCreateSnapshot()) == series {
-		violation = fmt.Errorf("the clone continued series %s", series)
-	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -182,7 +182,7 @@ func TestRecoveryDoesNotTurnSigningOff(t *testing.T) {
 
 func waitForNotice(t *testing.T, repository string) {
 	testkit.WaitUntil(t, "a notice in the repository", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(repository, "notices", "*", "*[0-9]"))
+		paths, _ := filepath.Glob(filepath.Join(repository, "witness", "*", "registers", "notice", "*[0-9]"))
 		return len(paths) > 0
 	})
 }

@@ -31,7 +31,7 @@ func Listen(node *system.Node) {
 	})
 }
 
-// FollowOwnership asks the voters of the system group while node does not know that the cluster has held the
+// FollowOwnership asks its peers while node does not know that the cluster has held the
 // incarnation of its scope. It returns when node stops.
 func FollowOwnership(node *system.Node) {
 	for index := rand.IntN(1 << 16); node.Context.Err() == nil; index++ {
@@ -43,12 +43,14 @@ func FollowOwnership(node *system.Node) {
 			}
 			continue
 		}
-		scope, voters := witness.GetScope(current), current.GetShard(topology.SystemShard).ListNodes()
-		if voter := voters[index%len(voters)]; voter != node.GetID() {
+		// The voters usually know first, but all of them may have restarted.
+		scope, peers := witness.GetScope(current), current.GetShard(topology.SystemShard).ListNodes()
+		peers = append(peers, current.Nodes[rand.IntN(len(current.Nodes))].ID)
+		if peer := peers[index%len(peers)]; peer != node.GetID() {
 			node.Routines.Go(func() {
 				ctx, cancel := context.WithTimeout(node.Context, ownershipCallTimeout)
 				defer cancel()
-				if isOwner, _ := ownershipMethod.Call(ctx, node.Transport, voter, scope.GetNumber()); isOwner {
+				if isOwner, _ := ownershipMethod.Call(ctx, node.Transport, peer, scope.GetNumber()); isOwner {
 					node.Witness.SetOwnedScope(scope)
 				}
 			})

@@ -179,10 +179,26 @@ func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog
 
 // ReformSystemGroup carries out the result of RecoveryPlan.SelectSystemGroup, which was made for current.
 func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan RecoveryPlan) error {
+	if err := s.checkCanFence(ctx, current); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()
 	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, reformRequest{current.EncodeDelta(0), plan})
 	return err
+}
+
+// checkCanFence fails if a re-formed system group would lose the incarnation, and so could not fence the lost nodes.
+// The fence itself reports an unreachable repository.
+func (s *Service) checkCanFence(ctx context.Context, current *topology.Topology) error {
+	if s.Witness.HasHeldIncarnation(current) {
+		return nil
+	}
+	if isQuiet, err := s.Witness.GetStore(current).ObserveIncarnation(ctx); !isQuiet && err == nil {
+		return admin.Errorf(admin.ErrConflict, "a coordinator of this cluster still writes to the repository, so the lost nodes are running; "+
+			"stop them and run the command again, or, if these nodes are copies, stop them and run `stillpoint node fork`")
+	}
+	return nil
 }
 
 // handleReform writes a topology that no system group has committed. That write is the only commit point:

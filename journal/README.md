@@ -35,6 +35,7 @@ Each file records one decision: the problem, the options with their figures, and
 
 - [Restore](restore.md)
 - [Shard recovery](shard-recovery.md)
+- [The checksum decides what follows a recovery](partial-cuts.md)
 - [Rebuilding and restoring dense nodes](dense-rebuild.md)
 - [Leads on repeated recoveries, copies and restores](recovery-leads.md)
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -56,21 +55,20 @@ func TestStartFromCopiesRemovesTheFenceOfALaterRestore(t *testing.T) {
 	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
 }
 
-func TestKnownIssueEarlierCopyLacksTheShardsOfARestore(t *testing.T) {
+func TestRecoveryLoadsTheRestoredShardsThatAnEarlierCopyLacks(t *testing.T) {
 	t.Parallel()
 	u := startForRestore(t)
 	u.MustRunAdmin("restore", "latest", "--replace")
 	key := findHashTag(u.Cluster, u.laterNode.ID())
+	u.MustCreateSnapshot()
 	for _, node := range u.Nodes() {
 		if node != u.laterNode {
 			u.replaceCopies(node)
 		}
 	}
 	u.startFromCopies(false)
-	client := u.NewClient()
-	err := client.Exists(t.Context(), key).Err()
-	for deadline := time.Now().Add(15 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		err = client.Exists(t.Context(), key).Err()
-	}
-	testkit.ExpectFailure(t, err)
+	waitForReport(t, u.Cluster)
+	mustRecover(t, u.Cluster)
+	u.Must(errors.Join(checkAtomicity(t, u.Cluster, key), checkAtomicity(t, u.Cluster, u.keys...)))
+	expectCut(t, u.Cluster, false)
 }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -101,7 +100,9 @@ func TestKnownIssueCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
 	u := createUnalignedCopies(t, "1")
 	for _, node := range u.Nodes() {
 		if node != u.laterNode {
-			u.Must(errors.Join(node.RollBackDisk(node.DataDirectory+"-copy"), node.Start()))
+			u.Must(node.RollBackDisk(node.DataDirectory + "-copy"))
+			u.acceptDisks(node)
+			u.Must(node.Start())
 		}
 	}
 	waitForReport(t, u.Cluster)
@@ -129,4 +130,14 @@ func TestVolumeSnapshotsWithoutALaterRecordGetOneRedo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestForkRecoversWithoutARepository(t *testing.T) {
+	t.Parallel()
+	production, _ := startProduction(t, 3)
+	fork := production.createFork(3)
+	fork.expectReturn("production")
+	killNodes(fork.Cluster, 1, 2)
+	mustRecover(t, fork.Cluster)
+	fork.expectKeys("production")
 }

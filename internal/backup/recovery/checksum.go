@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -47,7 +46,7 @@ func (s *Service) computeTotal(ctx context.Context, generation base.Generation) 
 	defer cancel()
 	round, err := s.Snapshots.ComputeChecksum(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("compute the transaction checksum: %w", err)
+		return 0, err
 	}
 	if round.Generation != generation {
 		return 0, errSuperseded

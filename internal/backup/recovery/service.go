@@ -222,7 +222,8 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 	current := s.Member.GetTopology()
 	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
 	planned.RecoveryPlan, err = reform.PlanRecovery(current, logs, reform.Backup{}, fault.Now())
-	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
+	usesRepository := !options.IgnoresRepository && current.RepositoryURL != ""
+	if usesRepository && (err != nil || len(planned.Shards) > 0) {
 		backup, readErr := s.readBackup(ctx, current, options.SourceCluster)
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)

@@ -37,6 +37,9 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	if !coordinator.MayLackSettings() && sourceCluster == "" {
 		return nil
 	}
+	if coordinator.GetTopology().RepositoryURL == "" {
+		return coordinator.MarkSettingsAsAdopted() // A fork has no repository.
+	}
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	var recorded []catalog.RecordedSettings

@@ -141,3 +141,19 @@ func TestSurvivorThatARecoveryDidNotChooseIsSaved(t *testing.T) {
 		t.Error("mustSaveReplica = false, expected true")
 	}
 }
+
+func TestShardIsLostIfAllItsReplicasAwaitAState(t *testing.T) {
+	editor := placementtest.NewTopology(3).Edit()
+	editor.SetLayout(topology.Layout{Generation: 2, Shards: [][]base.NodeID{{1, 2, 3}}})
+	logs := map[base.NodeID][]ReplicaLog{}
+	for _, node := range editor.Nodes {
+		logs[node.ID] = []ReplicaLog{{Group: base.SystemGroup, IsActive: true}}
+	}
+	for index, replica := range editor.GetShard(1).Replicas {
+		logs[replica.Node()] = append(logs[replica.Node()], ReplicaLog{Group: editor.GetGroupID(1), Replica: replica})
+		plan, err := PlanRecovery(editor.Topology, logs, Backup{ID: "point", Positions: map[base.ShardID]LogPosition{1: {1, 5}}}, time.Time{})
+		if isExpected := index == 2; err != nil || (len(plan.Shards) == 1) != isExpected {
+			t.Errorf("%d waiting replicas: plan = %+v, %v; expected a lost shard: %t", index+1, plan, err, isExpected)
+		}
+	}
+}

@@ -31,3 +31,11 @@ func TestConnectionAcceptedDuringCloseGetsNoReply(t *testing.T) {
 		t.Fatalf("reply = %q with error %v, expected the connection to be closed", reply, err)
 	}
 }
+
+func TestConnectionsOfAStartingNodeNeedNoStore(t *testing.T) {
+	f := newFourNodeFixture(t)
+	f.server.store = nil
+	f.server.router.isAttached.Store(false)
+	f.connect().send("WATCH b", "UNWATCH", "MULTI", "PING", "EXEC", "QUIT").expect("-LOADING", "+OK", "+OK", "+QUEUED", "*[+PONG]", "+OK")
+	f.server.Close()
+}

@@ -137,7 +137,8 @@ func TestForkRecoversWithoutARepository(t *testing.T) {
 	production, _ := startProduction(t, 3)
 	fork := production.createFork(3)
 	fork.expectReturn("production")
-	killNodes(fork.Cluster, 1, 2)
+	fork.Nodes()[0].Kill()
+	fork.Nodes()[1].Kill()
 	mustRecover(t, fork.Cluster)
 	fork.expectKeys("production")
 }

@@ -54,6 +54,7 @@ var actions = []action{
 	{"replace-node", kindCommand, replaceNode},
 	{"pause-writes", kindCommand, pauseWrites},
 	{"upgrade", kindCommand, upgradeCluster},
+	{"session", kindCommand, runSession},
 	{"large-values", kindCommand, writeLargeValues},
 
 	{"restore", kindIncident, restoreCut},
@@ -68,6 +69,7 @@ var actions = []action{
 	{"fork", kindIncident, forkCluster},
 	{"snapshot-without-node", kindIncident, snapshotWithoutNode},
 	{"pause-cut-off", kindIncident, pauseCutOffNodes},
+	{"damage-pack", kindIncident, damagePack},
 	{"straggler", kindIncident, probeStraggler},
 }
 

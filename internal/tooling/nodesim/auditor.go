@@ -61,6 +61,10 @@ func (a *auditor) readCut(ctx context.Context, manifest repository.Manifest) (*c
 	if err := opened.ScanRecords(ctx, 0, base.SlotCount, read.addRecord); err != nil {
 		return nil, fmt.Errorf("P9: read cut %s: %w", id, err)
 	}
+	// Verify recomputes the transaction checksum that the servers have reported.
+	if _, err := opened.Verify(ctx, nil); err != nil {
+		return nil, fmt.Errorf("P9: verify cut %s: %w", id, err)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if first := a.cuts[id]; first != nil {
@@ -164,6 +168,16 @@ func (a *auditor) checkCuts(ctx context.Context, random *rand.Rand) error {
 		}
 	}
 	return nil
+}
+
+// checkFailedAttempts checks that no object of a FAILED attempt is left.
+func (a *auditor) checkFailedAttempts(ctx context.Context, failedIDs []string) error {
+	return a.source.ListObjects(ctx, "", func(object repository.Object) error {
+		if slices.Contains(failedIDs, object.SnapshotID) {
+			return fmt.Errorf("P3: %s of the FAILED attempt %s is still stored", object.Name, object.SnapshotID)
+		}
+		return nil
+	})
 }
 
 func (a *auditor) checkCut(c *cut) error {

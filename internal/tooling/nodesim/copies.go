@@ -58,11 +58,7 @@ func (r *round) copySite(random *rand.Rand, machines []*machine, maxSkew time.Du
 		time.Sleep(time.Duration(random.Float64() * float64(maxSkew)))
 		copied.addMachine(m.getDisk().CloneAfterPowerLoss(random))
 	}
-	return copied, func() {
-		for _, m := range copied.listMachines() {
-			m.kill()
-		}
-	}
+	return copied, func() { killServers(copied.listMachines()) }
 }
 
 // startClones starts undeclared copies of some or all running servers, which reach the repository and may reach

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/tooling/history"
 )
@@ -100,14 +99,8 @@ func (r *record) readTotal(sender client) {
 	for account := range uint32(r.ledger.AccountCount) {
 		command = append(command, "GET", r.ledger.GetAccountKey(account))
 	}
-	balances := sender.send(requestTimeout, command...).Elements
-	total, isOpen := observedTotal{endTime: r.readClock()}, false
-	for _, element := range balances {
-		balance, isInteger := base.ParseInteger(element.Text)
-		total.sum, isOpen = total.sum+balance, isOpen || isInteger
-	}
-	if isOpen {
-		r.update(func() { r.totals = append(r.totals, total) })
+	if sum, count := sumIntegers(sender.send(requestTimeout, command...).Reply); count > 0 {
+		r.update(func() { r.totals = append(r.totals, observedTotal{r.readClock(), sum}) })
 	}
 }
 

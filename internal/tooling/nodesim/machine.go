@@ -112,6 +112,12 @@ func (m *machine) crash(event string, noticeDelay time.Duration, cloneDisk func(
 
 func (m *machine) kill() { m.crash("killing the server", 0, (*device.Disk).Clone) }
 
+func killServers(machines []*machine) {
+	for _, m := range machines {
+		m.kill()
+	}
+}
+
 func (m *machine) cutPower(random *rand.Rand) {
 	m.crash("cutting the power", drawDuration(random, time.Second, maxNoticeDelay), func(disk *device.Disk) *device.Disk { return disk.CloneAfterPowerLoss(random) })
 }

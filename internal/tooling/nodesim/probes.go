@@ -6,15 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 )
 
@@ -125,4 +129,36 @@ func (r *round) probePause(isBinding func(frontend.WritePauseResult) bool) error
 		_, err := callRoute(r.site, frontend.SetWritePauseRoute, frontend.WritePause{})
 		return err
 	}))
+}
+
+// damagePack checks that no snapshot builds on a damaged pack, and that the scrub reports the damage and its repair.
+func damagePack(r *round, random *rand.Rand) error {
+	if err := r.site.repair(); err != nil {
+		return err
+	}
+	damaged, err := r.requireSnapshot()
+	if err != nil {
+		return err
+	}
+	objects, err := r.auditor.source.ListReferences(r.ctx, damaged.Manifest)
+	if err != nil {
+		return err
+	}
+	pack := drawElement(random, slices.DeleteFunc(objects, func(object repository.Object) bool { return object.Name == repository.ShardTableName })...)
+	name := path.Join(repositoryPath, "data", pack.SnapshotID, pack.Name)
+	r.Trace.Info("damaging a pack", "name", name)
+	repairPack := r.store.DamageObject(name)
+	if _, err := r.requireSnapshot(); err != nil {
+		return err
+	}
+	report, err := callRoute(r.site, snapshot.ScrubRoute, snapshot.ScrubRequest{})
+	if isDeleted, _ := r.auditor.source.IsDeleted(r.ctx, damaged.ID); !isDeleted && !slices.Contains(report.DamagedIDs, damaged.ID) {
+		return cmp.Or(err, fmt.Errorf("the scrub has not found the damage of %s in snapshot %s", name, damaged.ID))
+	}
+	repairPack()
+	// The first request may join a pass that has started before the repair.
+	return retryUntil(time.Minute, func() error {
+		report, err := callRoute(r.site, snapshot.ScrubRoute, snapshot.ScrubRequest{})
+		return cmp.Or(err, report.GetFailure())
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
@@ -66,9 +67,7 @@ func recoverCutOffNodes(r *round, random *rand.Rand) error {
 	time.Sleep(3 * time.Second)
 	reconnect()
 	time.Sleep(3 * time.Second)
-	for _, m := range lost {
-		m.kill()
-	}
+	killServers(lost)
 	return err
 }
 
@@ -83,6 +82,9 @@ func (r *round) recoverShards(lost []*machine, options recovery.Options) error {
 		report, err = runAdminCommand(r.site, "shard recover", func(ctx context.Context, client *admin.Client) (recovery.Report, error) {
 			return runRecovery(ctx, client, options)
 		})
+		if err != nil && strings.Contains(err.Error(), "lost nodes are running") {
+			killServers(lost)
+		}
 		return err
 	})
 	if err != nil {
@@ -117,7 +119,7 @@ func runRecovery(ctx context.Context, client *admin.Client, options recovery.Opt
 		return plan, err
 	}
 	request := recovery.NewRequest(plan, options)
-	request.StoppedNodes = plan.SilentNodes // Those that still run must obey the fence in the repository.
+	request.StoppedNodes = plan.SilentNodes // Those that still run must cause a refusal, or obey the fence.
 	if _, isSystemGroupLost := plan.SelectSystemGroup(); isSystemGroupLost {
 		if _, err := recovery.SystemGroupRoute.Call(ctx, client, request); err != nil {
 			return plan, err

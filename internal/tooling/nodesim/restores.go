@@ -14,7 +14,10 @@ import (
 // runRestore returns the ended operation, or an error if the request has started none.
 func (r *round) runRestore(request restore.Request) (operation restore.Operation, err error) {
 	request.RequestID, request.Replace = fmt.Sprint(rand.Uint64()), true
-	_, startErr := callRoute(r.site, restore.StartRoute, request)
+	started, startErr := callRoute(r.site, restore.StartRoute, request)
+	if started.ReplicaCount < replicationFactor {
+		r.hasLostDisk.Store(true) // With too few usable nodes, one disk is no longer a minority.
+	}
 	err = retryUntil(repairTimeout, func() error {
 		if startErr != nil {
 			// The request may still be in flight.

@@ -19,6 +19,7 @@ const (
 	// Each of these goroutines runs actionsPerGoroutine actions, one after the other.
 	faultGoroutineCount, commandGoroutineCount = 2, 2
 	actionsPerGoroutine                        = 3
+	cleanupTimeout                             = 20 * time.Second
 	deletedKeyCount                            = 20
 )
 
@@ -43,6 +44,7 @@ type round struct {
 func (r *round) run(previous *round, table []action, random *rand.Rand) error {
 	r.Trace.Info("starting a round", "name", r.name)
 	r.table = table
+	earlierFailureCount := len(r.auditor.failedIDs)
 	for _, host := range clientHosts {
 		connected, err := r.site.connectClient(host)
 		if err != nil {
@@ -67,7 +69,10 @@ func (r *round) run(previous *round, table []action, random *rand.Rand) error {
 		return err
 	}
 	time.Sleep(2 * timeToLive)
-	return r.check(random)
+	if err := r.check(random); err != nil || r.hasLoss() { // A loss can include the record of an attempt.
+		return err
+	}
+	return retryUntil(cleanupTimeout, func() error { return r.auditor.checkFailedAttempts(r.ctx, r.auditor.failedIDs[earlierFailureCount:]) })
 }
 
 // prepare takes over the state of the previous round, opens the accounts and takes a snapshot.

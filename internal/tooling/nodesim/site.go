@@ -26,6 +26,7 @@ import (
 )
 
 const (
+	replicationFactor = 3
 	// repositoryPath cannot exist, so code that bypasses the Environment fails.
 	repositoryPath = "/dev/null/repository"
 	// All hosts are in the address blocks for documentation.
@@ -68,7 +69,7 @@ func (s *simulation) formSite(random *rand.Rand) (*site, error) {
 	}
 	formed.startMachines()
 	go formed.acceptDisks()
-	request := membership.InitRequest{ShardCount: 4 + random.IntN(5), ReplicationFactor: 3, NodeCount: formed.nodeCount, RepositoryURL: repositoryPath}
+	request := membership.InitRequest{ShardCount: 4 + random.IntN(5), ReplicationFactor: replicationFactor, NodeCount: formed.nodeCount, RepositoryURL: repositoryPath}
 	_, err := callRoute(formed, membership.InitRoute, request)
 	if err == nil {
 		err = formed.repair()
@@ -181,7 +182,9 @@ func (s *site) repair() error {
 			}
 			isAtRest = false
 		}
-		if !status.IsHealthy || !isAtRest {
+		// The auditor decides whether transactions may be partial.
+		isReplicated := status.UnavailableShardCount+status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
+		if isHealthy := status.IsHealthy || status.HasPartialTransactions && isReplicated; !isHealthy || !isAtRest {
 			status.Sections = nil
 			return fmt.Errorf("the cluster is not healthy and at rest %v after the last fault: %+v", repairTimeout, status)
 		}

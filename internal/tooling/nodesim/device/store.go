@@ -55,6 +55,19 @@ func (s *Store) AddFault(fault StoreFault) (remove func()) {
 	}
 }
 
+// DamageObject overwrites the object whose location and name are path with zeros, until repair is called.
+func (s *Store) DamageObject(path string) (repair func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	original := s.objects[path]
+	s.objects[path] = make([]byte, len(original))
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		copy(s.objects[path], original)
+	}
+}
+
 // StoreClient is one process's access to the store.
 type StoreClient struct {
 	store          *Store

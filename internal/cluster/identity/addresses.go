@@ -16,6 +16,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
+// maxRefreshesPerRound bounds the calls of refreshTopology of all nodes together.
+const maxRefreshesPerRound = 50
+
 var (
 	// addressMethod exchanges peer addresses between members. It needs no coordinator, so a cluster whose
 	// nodes have all moved can elect one, which then records the new addresses.
@@ -191,9 +194,12 @@ func (b *addressBook) exchangeAddresses() {
 	if b.resolveAddress(b.GetID()) != b.Config.Endpoint.PeerAddress {
 		b.announceAddress()
 	}
-	for syncutil.Sleep(b.Context, system.RetryInterval+system.ComputeSpread(b.GetTopology())) == nil {
+	for round := 0; syncutil.Sleep(b.Context, system.RetryInterval+system.ComputeSpread(b.GetTopology())) == nil; round++ {
 		if b.IsRegistered.Load() && !b.isListed("") {
 			return
+		}
+		if period := 1 + len(b.GetTopology().Nodes)/maxRefreshesPerRound; round%period == 0 {
+			b.Routines.Go(func() { b.refreshTopology(round / period) })
 		}
 		b.announceAddress()
 	}
@@ -211,19 +217,14 @@ func (b *addressBook) announceAddress() {
 	for _, seed := range b.Config.JoinAddresses {
 		calls.Go(func() {
 			for _, address := range b.Transport.ExpandAddress(b.Context, seed) {
-				calls.Go(func() {
-					if b.exchangeWith(address, needed) {
-						b.refreshTopology(address)
-					}
-				})
+				calls.Go(func() { b.exchangeWith(address, needed) })
 			}
 		})
 	}
 	calls.Wait()
 }
 
-// exchangeWith reports whether a member has answered at address.
-func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) bool {
+func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) {
 	ctx, cancel := context.WithTimeout(b.Context, system.CallTimeout)
 	defer cancel()
 	received, err := addressMethod.CallAddress(ctx, b.Transport, address, announcements{b.GetID(): b.Config.Endpoint.PeerAddress})
@@ -237,12 +238,13 @@ func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) 
 		}
 	}
 	verifications.Wait()
-	return err == nil
 }
 
-// refreshTopology finds the nodes that have registered new addresses in this node's absence.
-func (b *addressBook) refreshTopology(address string) {
+// refreshTopology asks one seed for the nodes that have joined, or registered new addresses, in this node's absence.
+func (b *addressBook) refreshTopology(attempt int) {
 	ctx, cancel := context.WithTimeout(b.Context, system.CallTimeout)
 	defer cancel()
-	_ = b.PollAddress(ctx, address) // The next round repeats it.
+	seeds := b.Config.ListSeeds()
+	servers := b.Transport.ExpandAddress(ctx, seeds[attempt%len(seeds)])
+	_ = b.PollAddress(ctx, servers[attempt/len(seeds)%len(servers)]) // A later round repeats it.
 }

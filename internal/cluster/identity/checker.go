@@ -217,7 +217,9 @@ func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []
 		return witness.Record{}, nil
 	})
 	for index, node := range nodes {
-		if errs[index] != nil {
+		// The damaged record of another node says nothing about this one, and that node may never replace it.
+		isIgnored := node != c.GetID() && errors.Is(errs[index], base.ErrCorrupt)
+		if errs[index] != nil && !isIgnored {
 			c.start.handleRepositoryError(errs[index])
 		} else {
 			c.start.handleRecord(node, records[index])

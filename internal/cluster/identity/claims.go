@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -36,12 +37,14 @@ type storedClaims struct {
 // claimStore keeps storedClaims in the data directory. It is safe for concurrent use.
 type claimStore struct {
 	directory *datadir.Directory
-	mutex     sync.Mutex
-	stored    storedClaims
+	// mutex serializes updateClaims. Readers do not wait for a stalled disk.
+	mutex  sync.Mutex
+	stored atomic.Pointer[storedClaims]
 }
 
 // loadClaims must precede all other calls. A damaged file counts as an empty one.
 func (s *claimStore) loadClaims(clusterID string) (isDamaged bool, err error) {
+	var stored storedClaims
 	data, err := s.directory.ReadFile(claimsName)
 	isDamaged = errors.Is(err, base.ErrCorrupt)
 	switch {
@@ -49,31 +52,28 @@ func (s *claimStore) loadClaims(clusterID string) (isDamaged bool, err error) {
 	case err != nil:
 		return false, err
 	default:
-		if err := json.Unmarshal(data, &s.stored); err != nil {
+		if err := json.Unmarshal(data, &stored); err != nil {
 			return false, err
 		}
 	}
-	if s.stored.ClusterID != clusterID {
-		s.stored = storedClaims{ClusterID: clusterID}
+	if stored.ClusterID != clusterID {
+		stored = storedClaims{ClusterID: clusterID}
 	}
 	data, err = s.directory.ReadFile(startNumberName)
-	if number, _ := strconv.ParseUint(string(data), 10, 64); number > s.stored.Own.Number {
-		s.stored.Own, s.stored.IsPending = witness.Claim{Number: number}, false
+	if number, _ := strconv.ParseUint(string(data), 10, 64); number > stored.Own.Number {
+		stored.Own, stored.IsPending = witness.Claim{Number: number}, false
 	}
-	return isDamaged || s.stored.Own.Number == 0 && errors.Is(err, base.ErrCorrupt), nil
+	s.stored.Store(&stored)
+	return isDamaged || stored.Own.Number == 0 && errors.Is(err, base.ErrCorrupt), nil
 }
 
-func (s *claimStore) getClaims() storedClaims {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.stored
-}
+func (s *claimStore) getClaims() storedClaims { return *s.stored.Load() }
 
 // updateClaims durably applies update, which reports whether it has changed its argument.
 func (s *claimStore) updateClaims(update func(*storedClaims) bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next := s.stored
+	next := s.getClaims()
 	if !update(&next) {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (s *claimStore) updateClaims(update func(*storedClaims) bool) error {
 	if err := s.directory.WriteFile(claimsName, data); err != nil {
 		return err
 	}
-	s.stored = next
+	s.stored.Store(&next)
 	return nil
 }
 

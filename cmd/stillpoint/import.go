@@ -17,8 +17,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/importer"
 )
 
-// importConnectTimeout bounds the search for the cluster's client addresses.
-const importConnectTimeout = 15 * time.Second
+// statusTimeout bounds getClusterStatus.
+const statusTimeout = 15 * time.Second
 
 func init() { registerCommand("", newImportCommand) }
 
@@ -98,9 +98,7 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer,
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, importConnectTimeout)
-	defer cancel()
-	status, err := health.StatusRoute.Call(ctx, adminClient, admin.Empty{})
+	status, err := getClusterStatus(ctx, adminClient)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +108,12 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer,
 	options := redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
 	logging.Disable() // Import reports the errors that outlast its retries.
 	return importer.NewWriter(options, status.ShardCount), nil
+}
+
+func getClusterStatus(ctx context.Context, client *admin.Client) (health.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return health.StatusRoute.Call(ctx, client, admin.Empty{})
 }
 
 // listLiveClientAddresses omits the nodes that are down, whose addresses may now be another cluster's.

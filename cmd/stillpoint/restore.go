@@ -109,7 +109,9 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 	if display.Finish(); err != nil {
 		return err
 	}
-	return errors.Join(operation.GetError(), printResult(command, operation, func(output io.Writer) { printRestore(output, operation) }))
+	err = errors.Join(operation.GetError(), printResult(command, operation, func(output io.Writer) { printRestore(output, operation) }))
+	printDiscardedWritesCommand(command, client, operation)
+	return err
 }
 
 func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Request, err error) {

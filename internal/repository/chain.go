@@ -65,12 +65,3 @@ func reduceChain(pieces []Piece) []Piece {
 	}
 	return chain
 }
-
-// CountSharedPieces returns the length of the common prefix of two chains.
-func CountSharedPieces(first, second []Piece) int {
-	count := 0
-	for count < min(len(first), len(second)) && first[count] == second[count] {
-		count++
-	}
-	return count
-}

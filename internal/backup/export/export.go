@@ -80,6 +80,8 @@ type Request struct {
 	PackBytes int64
 	// MaxBytes, unless 0, is the work after which no further range is started.
 	MaxBytes int64
+	// GetDueKeys, unless nil, returns the encoded record.DueKeys that an increment of group up to appliedIndex includes.
+	GetDueKeys func(ctx context.Context, group base.GroupID, appliedIndex uint64) (encoded base.Record, isKnown bool)
 	// CheckRepository, unless nil, is called before the first pack.
 	CheckRepository func(context.Context) error
 	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it, and
@@ -204,7 +206,7 @@ func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned R
 	if result.AfterIndex > 0 {
 		source, err = pin.OpenChanges(group, result.AfterIndex)
 		if !errors.Is(err, storage.ErrChangeLogGap) {
-			return e.wrapSource(source), "increment", err
+			return e.addDueKeys(ctx, e.wrapSource(source), group, result.AppliedIndex), "increment", err
 		}
 		result.AfterIndex, kind = 0, "gap"
 	}

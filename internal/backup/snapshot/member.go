@@ -33,8 +33,9 @@ type member struct {
 	// pin passes to the export goroutine when that starts.
 	pin          *storage.Pin
 	cancelExport context.CancelFunc
-	// clocks belongs to the last hold.
-	clocks kv.CutClocks
+	// clocks and dueKeys belong to the last hold.
+	clocks  kv.CutClocks
+	dueKeys *kv.DueKeyListing
 	// statePin and closeStatePin are nil without a state pin.
 	statePin      *checksum.Pin
 	closeStatePin func()
@@ -113,6 +114,7 @@ func (m *member) CloseGate(timeout time.Duration) (barrier.Hold, error) {
 		return nil, err
 	}
 	window.MarkBarrier()
+	m.dueKeys = m.config.Store.StartDueKeyListing()
 	if !isBarrierEnabled {
 		hold.Release()
 	}

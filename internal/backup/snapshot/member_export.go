@@ -39,10 +39,10 @@ var errDiskFull = errors.New("the disk is filling up, and the export keeps space
 
 func (m *member) StartExport(action barrier.Export) {
 	ctx, cancel := context.WithCancel(m.ctx)
-	pin, clocks := m.pin, m.clocks
+	pin, clocks, dueKeys := m.pin, m.clocks, m.dueKeys
 	m.pin, m.cancelExport = nil, cancel
 	m.routines.Go(func() {
-		err := m.runExport(ctx, action, pin, clocks)
+		err := m.runExport(ctx, action, pin, clocks, dueKeys)
 		pin.Close()
 		cause := barrier.CauseRepository
 		if errors.Is(err, errDiskFull) || errors.Is(err, storage.ErrUnreadable) || m.config.Engine.Err() != nil {
@@ -60,7 +60,7 @@ func (m *member) StartExport(action barrier.Export) {
 	})
 }
 
-func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin, clocks kv.CutClocks) (err error) {
+func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin, clocks kv.CutClocks, dueKeys *kv.DueKeyListing) (err error) {
 	defer window.BeginExport()()
 	var plan catalog.UploadPlan
 	if err := json.Unmarshal(action.Plan, &plan); err != nil {
@@ -92,10 +92,12 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 	if err := injectFault(action.Attempt.IsRecoveryPoint, PointMemberExport); err != nil {
 		return err
 	}
-	results, err := m.upload(ctx, plan, export.Request{Pin: pin, Generation: action.Generation, Priority: pace.PriorityChanges, Ranges: ranges, OnProgress: func(byteCount int) {
+	request := export.Request{Pin: pin, Generation: action.Generation, Priority: pace.PriorityChanges, Ranges: ranges, GetDueKeys: dueKeys.WaitForRecord}
+	request.OnProgress = func(byteCount int) {
 		processedBytes.Add(int64(byteCount))
 		report(nil)
-	}})
+	}
+	results, err := m.upload(ctx, plan, request)
 	if err != nil {
 		return err
 	}

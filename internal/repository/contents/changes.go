@@ -1,119 +1,120 @@
 package contents
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"time"
+	"iter"
+	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-const (
-	// changesCacheBytes holds the blocks of one key in the longest chains, so that each recovery point
-	// costs only the reads of its own table and its own piece.
-	changesCacheBytes = 1 << 30
-	// changesParallelism is the number of recovery points that are read at once.
-	changesParallelism = 32
-)
+// changeParallelism is the number of shards that ScanChanges reads at once. It hides the latency of S3.
+const changeParallelism = 64
 
-// KeyState is the state of one key at a cut.
-type KeyState struct {
-	CutTime time.Time
-	Exists  bool
-	Entry   Entry
+// Change is a value or a transaction record that differs between two cuts. It and its slices are valid until the next one.
+type Change struct {
+	RecordKey []byte
+	Kind      record.Kind
+	// Name is the user's key, or the transaction id.
+	Name          []byte
+	Before, After RecordState
+	// IsExpired is true for a removed value whose expiry time had passed at the cut of After.
+	IsExpired bool
+	// IsNewCommit is true for the record of an id that is committed in the cut of After, and not in that of Before.
+	// Across a restore, or if After is the earlier cut, it may also be true for an id that they have in different buckets.
+	IsNewCommit bool
 }
 
-// AppendJSON appends {"cut_time", "value"} or {"cut_time", "deleted": true}. The value and its expiry
-// time are encoded as in Dump.
-func (k KeyState) AppendJSON(buffer []byte) []byte {
-	buffer = append(k.CutTime.AppendFormat(append(buffer, `{"cut_time":"`...), time.RFC3339Nano), `",`...)
-	if !k.Exists {
-		return append(buffer, `"deleted":true}`...)
-	}
-	return append(appendValueFields(buffer, k.Entry), '}')
+// RecordState is the resolved state of a record in one cut.
+type RecordState struct {
+	// Encoded is what ScanRecords gives for the record, or nil if it does not exist.
+	Encoded []byte
+	// Value is set if the record exists and has record.KindValue.
+	Value record.Value
 }
 
-// VisitChanges calls visit, oldest first, for each recovery point from from to to at which key differs
-// from the cut before. Before the oldest cut of the cluster, the key counts as absent. checkPartial gets the first of each
-// run of PARTIAL points, and its error ends the visit.
-func VisitChanges(ctx context.Context, source *repository.Repository, clusterID string, key []byte, from, to time.Time,
-	checkPartial func(repository.Manifest) error, visit func(KeyState) error,
-) error {
-	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, checkPartial: checkPartial, visit: visit}
-	baseline, err := repository.NewSelector(source).ResolveInSeries(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
-	if err == nil {
-		reader.previous, err = reader.readState(baseline)
-	}
-	if err != nil && !errors.Is(err, repository.ErrNoCandidate) {
-		return err
-	}
-	if err := source.VisitPoints(ctx, clusterID, from, to, reader.addPoint); err != nil {
-		return err
-	}
-	return reader.flushBatch()
+// Exists reports whether the cut has the record.
+func (r RecordState) Exists() bool { return r.Encoded != nil }
+
+// ChangeOptions selects the changes of ScanChanges.
+type ChangeOptions struct {
+	ScanOptions
+	// StartSlot and EndSlot restrict the scan to the slots [StartSlot, EndSlot). An EndSlot of 0 means base.SlotCount.
+	StartSlot, EndSlot base.Slot
+	// IncludesIDs adds the transaction records, whatever the key selection. The records of a bucket that is
+	// retired in the cut after are not reported as removed: GetHeader shows which buckets remain.
+	IncludesIDs bool
+	// MayRepeat is for a caller that needs only Change.After. Where reading Before would cost much more than the changes,
+	// it is left empty, so a record that was written between the cuts is then reported even if it does not differ.
+	// IsNewCommit stays exact.
+	MayRepeat bool
 }
 
-type changeReader struct {
-	ctx      context.Context
-	source   *repository.Repository
-	key      []byte
-	visit    func(KeyState) error
-	previous KeyState
-	batch    []repository.Manifest
-
-	checkPartial func(repository.Manifest) error
-	// isInPartialRun is set if the last added point is PARTIAL.
-	isInPartialRun bool
-}
-
-func (c *changeReader) readState(manifest repository.Manifest) (KeyState, error) {
-	state := KeyState{CutTime: manifest.CutTime}
-	snapshot, err := OpenManifest(c.ctx, c.source, manifest)
-	if err == nil {
-		state.Entry, state.Exists, err = snapshot.Get(c.ctx, c.key)
-	}
-	return state, err
-}
-
-func (c *changeReader) addPoint(manifest repository.Manifest) error {
-	if manifest.IsPartial() && !c.isInPartialRun {
-		if err := cmp.Or(c.flushBatch(), c.checkPartial(manifest)); err != nil {
-			return err
+// ScanChanges finds the records that differ between two cuts, which may be in either order, have any shard counts and be in
+// different repositories. It calls visitRange concurrently for slot ranges, with the changes of each in record-key order.
+// They are complete only if ScanChanges returns nil.
+//
+// If one chain of a shard continues the other, the cost follows the changes. Any other shard is read whole in both cuts.
+func ScanChanges(ctx context.Context, before, after *Snapshot, options ChangeOptions, visitRange func(iter.Seq[*Change]) error) error {
+	scan := changeScan{options: options, filter: options.newKeyFilter(), memory: semaphore.NewWeighted(scanMemoryBytes), visitRange: visitRange}
+	shards, shardContext := errgroup.WithContext(ctx)
+	shards.SetLimit(changeParallelism)
+	for _, outer := range before.splitByShard(slotRange{options.StartSlot, cmp.Or(options.EndSlot, base.SlotCount)}) {
+		for _, slots := range after.splitByShard(outer) {
+			shards.Go(func() error { return scan.compareShards(shardContext, before, after, slots) })
 		}
 	}
-	c.batch, c.isInPartialRun = append(c.batch, manifest), manifest.IsPartial()
-	if len(c.batch) < changesParallelism {
-		return nil
-	}
-	return c.flushBatch()
+	return shards.Wait()
 }
 
-func (c *changeReader) flushBatch() error {
-	states := make([]KeyState, len(c.batch))
-	var reads errgroup.Group
-	for index, manifest := range c.batch {
-		reads.Go(func() (err error) {
-			states[index], err = c.readState(manifest)
-			return err
+// changeScan is the state that the ranges of one ScanChanges share.
+type changeScan struct {
+	options    ChangeOptions
+	filter     keyFilter
+	memory     *semaphore.Weighted
+	visitRange func(iter.Seq[*Change]) error
+
+	mutex             sync.Mutex
+	finishedSlotCount int
+}
+
+// compareShards compares slots, which lie within one shard of each cut.
+func (s *changeScan) compareShards(ctx context.Context, before, after *Snapshot, slots slotRange) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	plan, err := planComparison(ctx, before, after, slots, s.options)
+	if err != nil {
+		return err
+	}
+	parts, partContext := errgroup.WithContext(ctx)
+	slotCount := int(slots.end - slots.start)
+	partCount := min(slotCount, runtime.GOMAXPROCS(0), 1+int(plan.countScannedBytes()/minRangeBytes))
+	memoryBytes := min(plan.estimateMemoryBytes(), scanMemoryBytes)
+	for index := range partCount {
+		part := slotRange{slots.start + base.Slot(slotCount*index/partCount), slots.start + base.Slot(slotCount*(index+1)/partCount)}
+		parts.Go(func() error {
+			if err := s.memory.Acquire(partContext, memoryBytes); err != nil {
+				return err
+			}
+			defer s.memory.Release(memoryBytes)
+			comparison := rangeComparison{scan: s, slots: part, before: plan.before.newReader(partContext, part), after: plan.after.newReader(partContext, part)}
+			err := s.visitRange(comparison.yieldChanges)
+			return cmp.Or(comparison.err, err)
 		})
 	}
-	if err := reads.Wait(); err != nil {
+	if err := parts.Wait(); err != nil || s.options.Progress == nil {
 		return err
 	}
-	c.batch = c.batch[:0]
-	for _, state := range states {
-		previous := c.previous
-		c.previous = state
-		if state.Exists == previous.Exists && state.Entry.ExpiresAtMillis == previous.Entry.ExpiresAtMillis && bytes.Equal(state.Entry.Value, previous.Entry.Value) {
-			continue
-		}
-		if err := c.visit(state); err != nil {
-			return err
-		}
-	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishedSlotCount += slotCount
+	s.options.Progress(s.finishedSlotCount)
 	return nil
 }

@@ -3,7 +3,6 @@ package contents
 import (
 	"bytes"
 	"context"
-	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -15,28 +14,17 @@ type slotRange struct{ start, end base.Slot }
 
 // cursor reads the resolved records of a slot range that lies within one shard.
 type cursor struct {
+	recordResolver
 	snapshot *Snapshot
 	shard    repository.Shard
-	slots    slotRange
 	// upperBound is the record key at which the cursor ends. If it is nil, the range ends with the
 	// shard, and the cursor reads on so that a record beyond the shard is an error.
 	upperBound []byte
-	state      *record.ShardState
-	cut        record.Cut
 
 	iterator *repository.Iterator
 	// hasStored is true if iterator is at a record, and isConsumed if that record has been used.
 	hasStored, isConsumed bool
-	// resolution has the effects that the cursor has not passed yet.
-	resolution
-	buffer []byte
-
-	// These fields describe the current record. entry is valid if kind is record.KindValue.
-	recordKey, recordValue []byte
-	slot                   base.Slot
-	kind                   record.Kind
-	entry                  Entry
-	err                    error
+	err                   error
 }
 
 // readPattern says whether a cursor may read ahead.
@@ -51,7 +39,7 @@ const (
 // shard until the first call of seek or nextRecord.
 func (s *Snapshot) newCursor(ctx context.Context, slots slotRange, pattern readPattern) *cursor {
 	id := s.findShard(slots.start)
-	c := &cursor{snapshot: s, slots: slots, slot: slots.start, cut: cutReader{ctx, s}}
+	c := &cursor{snapshot: s, recordResolver: recordResolver{slots: slots, slot: slots.start, cut: cutReader{ctx, s}}}
 	var pending *pendingState
 	pending, c.err = s.getPendingState(ctx, id)
 	if c.err == nil {
@@ -85,10 +73,8 @@ func (c *cursor) seek(recordKey []byte) {
 		return
 	}
 	c.advance()
-	c.hasStored, c.recordKey = c.iterator.SeekGE(recordKey), recordKey
-	for len(c.effects) > 0 && bytes.Compare(c.effects[0].recordKey, recordKey) < 0 {
-		c.effects = c.effects[1:]
-	}
+	c.hasStored = c.iterator.SeekGE(recordKey)
+	c.moveTo(recordKey)
 }
 
 func (c *cursor) advance() {
@@ -109,9 +95,10 @@ func (c *cursor) nextRecord() bool {
 			return c.fail(c.iterator.Err())
 		}
 		isStored := c.hasStored && (len(c.effects) == 0 || bytes.Compare(c.iterator.Key(), c.effects[0].recordKey) <= 0)
+		var stored *repository.Iterator
 		switch {
 		case isStored:
-			c.recordKey = c.iterator.Key()
+			c.recordKey, stored = c.iterator.Key(), c.iterator
 		case len(c.effects) > 0:
 			c.recordKey = c.effects[0].recordKey
 		default:
@@ -121,7 +108,7 @@ func (c *cursor) nextRecord() bool {
 			return false
 		}
 		c.isConsumed = isStored
-		exists, err := c.resolve(isStored && !c.iterator.IsTombstone())
+		exists, err := c.resolve(stored)
 		if err != nil {
 			return c.fail(err)
 		}
@@ -130,54 +117,6 @@ func (c *cursor) nextRecord() bool {
 		}
 	}
 	return false
-}
-
-// resolve decodes the record at c.recordKey and applies the effects on it. It reports whether the
-// record exists afterwards.
-func (c *cursor) resolve(isStored bool) (exists bool, err error) {
-	var name []byte
-	c.slot, c.kind, name, err = record.ParseKey(c.recordKey)
-	if err != nil {
-		return false, err
-	}
-	var value record.Value
-	if isStored {
-		if c.slot >= c.slots.end || c.kind.IsShardLevel() || base.ComputeSlot(name) != c.slot {
-			return false, fmt.Errorf("a record of kind %d does not belong in slot %d of this shard: %w", c.kind, c.slot, base.ErrCorrupt)
-		}
-		c.recordValue = c.iterator.Value()
-		if c.kind.IsTransaction() {
-			return c.resolveTransaction()
-		}
-		value, err = record.DecodeValue(c.recordValue)
-		if err != nil {
-			return false, err
-		}
-	}
-	exists = isStored
-	isChanged := false
-	for ; len(c.effects) > 0 && bytes.Equal(c.effects[0].recordKey, c.recordKey); c.effects = c.effects[1:] {
-		value, exists, err = c.effects[0].effect.Apply(value, exists)
-		if err != nil {
-			return false, err
-		}
-		isChanged = true
-	}
-	if isChanged {
-		c.buffer = record.AppendValue(c.buffer[:0], value)
-		c.recordValue = c.buffer
-	}
-	c.entry = Entry{Key: name, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
-	return exists && !c.clocks.IsExpired(name, value, c.state.Header.ClockMillis), nil
-}
-
-// resolveTransaction decides the current record if it is staged, and reports whether it exists afterwards.
-func (c *cursor) resolveTransaction() (exists bool, err error) {
-	if c.state.Header.IsOmitted(c.recordKey) {
-		return false, nil
-	}
-	c.recordValue, err = record.ResolveTransaction(c.cut, c.slot, c.recordValue)
-	return c.recordValue != nil, err
 }
 
 // nextEntry moves to the next key that filter selects. It skips the blocks outside filter.bounds.

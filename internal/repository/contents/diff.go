@@ -1,13 +1,10 @@
 package contents
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"io"
+	"iter"
 	"sync"
-
-	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // DiffCounts counts the keys that differ between two snapshots.
@@ -34,102 +31,38 @@ func Diff(ctx context.Context, before, after *Snapshot, options DiffOptions, out
 	writer := &lineWriter{output: output}
 	var mutex sync.Mutex
 	var total DiffCounts
-	prefixes := options.newKeyFilter()
-	err := runPass(ctx, options.Progress, []*Snapshot{before, after}, func(ctx context.Context, slots slotRange) error {
-		comparison := rangeComparison{writer: writer, prefixes: prefixes, ignoresExpired: options.IgnoresExpired}
-		err := comparison.compareRange(ctx, before, after, slots)
+	err := ScanChanges(ctx, before, after, ChangeOptions{ScanOptions: options.ScanOptions}, func(changes iter.Seq[*Change]) error {
+		var counts DiffCounts
+		err := writer.writeChanges(changes, func(lines []byte, change *Change) []byte {
+			if change.IsExpired && options.IgnoresExpired {
+				counts.ExpiredCount++
+				return lines
+			}
+			return appendDiffLine(lines, change, &counts)
+		})
 		mutex.Lock()
 		defer mutex.Unlock()
-		total.AddedCount += comparison.counts.AddedCount
-		total.RemovedCount += comparison.counts.RemovedCount
-		total.ChangedCount += comparison.counts.ChangedCount
-		total.ExpiredCount += comparison.counts.ExpiredCount
-		if err != nil {
-			return err
-		}
-		return writer.write(comparison.lines)
+		total.AddedCount += counts.AddedCount
+		total.RemovedCount += counts.RemovedCount
+		total.ChangedCount += counts.ChangedCount
+		total.ExpiredCount += counts.ExpiredCount
+		return err
 	})
 	return total, err
 }
 
-// rangeComparison is the state of Diff for one slot range.
-type rangeComparison struct {
-	writer           *lineWriter
-	prefixes         keyFilter
-	ignoresExpired   bool
-	afterClockMillis int64
-	lines            []byte
-	counts           DiffCounts
-}
-
-func (r *rangeComparison) compareRange(ctx context.Context, beforeSnapshot, afterSnapshot *Snapshot, slots slotRange) error {
-	before, after := beforeSnapshot.newCursor(ctx, slots, skipsRecords), afterSnapshot.newCursor(ctx, slots, skipsRecords)
-	if err := cmp.Or(before.err, after.err); err != nil {
-		return err
-	}
-	r.afterClockMillis = after.state.Header.ClockMillis
-	candidates := newCandidateKeys(ctx, before, after)
-	if candidates != nil && !candidates.skipUnchanged(record.AppendKey(nil, slots.start, record.KindValue, nil)) {
-		return candidates.getError()
-	}
-	hasBefore, hasAfter := before.nextEntry(r.prefixes), after.nextEntry(r.prefixes)
-	for (hasBefore || hasAfter) && before.err == nil && after.err == nil {
-		var order int
-		switch {
-		case !hasAfter:
-			order = -1
-		case !hasBefore:
-			order = 1
-		default:
-			order = bytes.Compare(before.recordKey, after.recordKey)
-		}
-		var beforeEntry, afterEntry *Entry
-		if order <= 0 {
-			beforeEntry = &before.entry
-		}
-		if order >= 0 {
-			afterEntry = &after.entry
-		}
-		if err := r.compareEntries(beforeEntry, afterEntry); err != nil {
-			return err
-		}
-		if order == 0 && candidates != nil && !candidates.skipUnchanged(before.recordKey) {
-			return candidates.getError()
-		}
-		if order <= 0 {
-			hasBefore = before.nextEntry(r.prefixes)
-		}
-		if order >= 0 {
-			hasAfter = after.nextEntry(r.prefixes)
-		}
-	}
-	return cmp.Or(before.err, after.err)
-}
-
-// compareEntries writes a line if the entries of one key differ. A nil entry is an absent key.
-func (r *rangeComparison) compareEntries(before, after *Entry) (err error) {
+func appendDiffLine(lines []byte, change *Change, counts *DiffCounts) []byte {
 	switch {
-	case before == nil:
-		r.counts.AddedCount++
-		r.lines = appendBytesField(append(r.lines, `{"change":"added",`...), "key", after.Key)
-	case after == nil && r.ignoresExpired && before.ExpiresAtMillis != 0 && before.ExpiresAtMillis <= r.afterClockMillis:
-		r.counts.ExpiredCount++
-		return nil
-	case after == nil:
-		r.counts.RemovedCount++
-		r.lines = appendBytesField(append(r.lines, `{"change":"removed",`...), "key", before.Key)
-	case before.ExpiresAtMillis != after.ExpiresAtMillis || !bytes.Equal(before.Value, after.Value):
-		r.counts.ChangedCount++
-		r.lines = appendBytesField(append(r.lines, `{"change":"changed",`...), "key", before.Key)
+	case !change.Before.Exists():
+		counts.AddedCount++
+		lines = append(lines, `{"change":"added",`...)
+	case !change.After.Exists():
+		counts.RemovedCount++
+		lines = append(lines, `{"change":"removed",`...)
 	default:
-		return nil
+		counts.ChangedCount++
+		lines = append(lines, `{"change":"changed",`...)
 	}
-	if before != nil {
-		r.lines = append(appendValueFields(append(r.lines, `,"before":{`...), *before), '}')
-	}
-	if after != nil {
-		r.lines = append(appendValueFields(append(r.lines, `,"after":{`...), *after), '}')
-	}
-	r.lines, err = r.writer.endLine(append(r.lines, '}'))
-	return err
+	lines = appendBytesField(lines, "key", change.Name)
+	return append(change.After.AppendJSONField(change.Before.AppendJSONField(lines, "before"), "after"), '}')
 }

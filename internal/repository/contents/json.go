@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"io"
+	"iter"
 	"math/bits"
 	"strconv"
 	"sync"
@@ -23,6 +24,15 @@ const (
 func (e Entry) AppendJSON(buffer []byte) []byte {
 	buffer = appendBytesField(append(buffer, '{'), "key", e.Key)
 	return append(appendValueFields(append(buffer, ','), e), '}')
+}
+
+// AppendJSONField appends a comma and the field name with the value and its expiry time as in Dump, if the record exists.
+func (r RecordState) AppendJSONField(buffer []byte, name string) []byte {
+	if !r.Exists() {
+		return buffer
+	}
+	buffer = append(append(append(buffer, `,"`...), name...), `":{`...)
+	return append(appendValueFields(buffer, Entry{Value: r.Value.Data, ExpiresAtMillis: r.Value.ExpiresAtMillis}), '}')
 }
 
 func appendValueFields(buffer []byte, entry Entry) []byte {
@@ -98,6 +108,21 @@ func (w *lineWriter) endLine(lines []byte) ([]byte, error) {
 		return lines, nil
 	}
 	return lines[:0], w.write(lines)
+}
+
+// writeChanges writes the line, if any, that appendLine appends for each of changes.
+func (w *lineWriter) writeChanges(changes iter.Seq[*Change], appendLine func(lines []byte, change *Change) []byte) (err error) {
+	var lines []byte
+	for change := range changes {
+		length := len(lines)
+		if lines = appendLine(lines, change); len(lines) > length {
+			lines, err = w.endLine(lines)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.write(lines)
 }
 
 func (w *lineWriter) write(lines []byte) error {

@@ -29,7 +29,7 @@ func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byt
 			line := appendBytesField([]byte{'{'}, "key", effect.Key)
 			switch effect.Kind {
 			case record.EffectSet:
-				line = appendPendingValue(line, effect.Value)
+				line = appendValue(line, effect.Value)
 			case record.EffectDelete:
 				line = append(line, `,"is_deleted":true`...)
 			case record.EffectIncrement:
@@ -37,7 +37,7 @@ func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byt
 				if err != nil {
 					return err
 				}
-				line = strconv.AppendInt(append(appendPendingValue(line, sum), `,"increment":`...), effect.Credit+effect.Debit, 10)
+				line = strconv.AppendInt(append(appendValue(line, sum), `,"increment":`...), effect.Credit+effect.Debit, 10)
 			default:
 				continue
 			}
@@ -49,7 +49,7 @@ func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byt
 	return nil
 }
 
-func appendPendingValue(line []byte, value record.Value) []byte {
+func appendValue(line []byte, value record.Value) []byte {
 	return appendValueFields(append(line, ','), Entry{Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis})
 }
 

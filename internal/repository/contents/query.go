@@ -11,7 +11,7 @@ import (
 )
 
 // Query selects records that the recovery rule needs from the shard that owns Slot: the one with
-// RecordKey or, if that is empty, the header and the votes.
+// RecordKey or, if that is empty, the header, the votes and record.DueKeys.
 type Query struct {
 	Slot      base.Slot
 	RecordKey []byte
@@ -61,7 +61,7 @@ func (s *Snapshot) AnswerQuery(ctx context.Context, query Query) ([]StoredRecord
 
 func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shard) (records []StoredRecord, err error) {
 	firstSlot, byteCount := s.getSlotRange(shard.ID).start, int64(0)
-	upperBound := record.AppendKey(nil, firstSlot, record.KindValue, nil)
+	upperBound, dueKeysKey := record.AppendKey(nil, firstSlot, record.KindValue, nil), record.AppendDueKeysKey(nil, firstSlot)
 	iterator := repository.NewPieceReader(s.repository).NewLookupIterator(ctx, shard.Pieces)
 	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
 		slot, kind, name, err := record.ParseKey(iterator.Key())
@@ -78,7 +78,7 @@ func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shar
 			header, err = record.DecodeHeader(iterator.Value())
 			header.ClockMillis = max(header.ClockMillis, shard.ClockMillis)
 			records = append(records, StoredRecord{kind, record.AppendHeader(nil, header)})
-		case kind == record.KindHeader || kind == record.KindIntent:
+		case kind == record.KindHeader || kind == record.KindIntent || bytes.Equal(iterator.Key(), dueKeysKey):
 			records, byteCount = append(records, StoredRecord{kind, bytes.Clone(iterator.Value())}), byteCount+int64(len(iterator.Key())+len(iterator.Value()))
 		}
 		if err != nil {

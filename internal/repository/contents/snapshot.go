@@ -36,6 +36,9 @@ type Snapshot struct {
 	chains             *repository.Cache[base.ShardID, repository.Shard]
 	states             []lazyValue[*record.ShardState]
 	pendingStates      *repository.Cache[base.ShardID, *pendingState]
+	grantedIDs         lazyValue[[][]byte]
+	// exactComparisonBytes is the constant of that name, except in tests.
+	exactComparisonBytes int64
 	// format1Shards has all shards of format 1, whose tables can only be read whole.
 	format1Shards []repository.Shard
 	lookupTokens  chan struct{}
@@ -72,7 +75,7 @@ func OpenLink(ctx context.Context, source *repository.Repository, link repositor
 // source, if it has any.
 func OpenManifest(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*Snapshot, error) {
 	snapshot := &Snapshot{
-		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes),
+		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes), exactComparisonBytes: exactComparisonBytes,
 		chains:        repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
 		pendingStates: repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
 		states:        make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),

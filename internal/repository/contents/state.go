@@ -55,6 +55,7 @@ func (l *lazyValue[Value]) loadValue(load func() (Value, error)) (value Value, e
 // shards, but loading those needs nothing else, so the locks cannot deadlock.
 type pendingState struct {
 	record.ShardState
+	due        record.DueKeys
 	resolution lazyValue[resolution]
 	byteCount  int64
 }
@@ -107,7 +108,12 @@ func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*pendingStat
 	}
 	state := &pendingState{ShardState: record.ShardState{IsSalvaged: s.Manifest.IsSalvageCopy()}}
 	for index, stored := range records {
-		if err := state.AddRecord(stored.Kind, stored.Data); err != nil {
+		if stored.Kind == record.KindEvidence {
+			state.due, err = record.DecodeDueKeys(stored.Data)
+		} else {
+			err = state.AddRecord(stored.Kind, stored.Data)
+		}
+		if err != nil {
 			return nil, err
 		}
 		state.byteCount += int64(len(stored.Data))

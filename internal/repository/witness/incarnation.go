@@ -95,6 +95,9 @@ func (s Store) ObserveIncarnation(ctx context.Context) (isQuiet bool, err error)
 
 // hasStoppedMajority reports whether the records of most voters of the system group end with a stop.
 func (s Store) hasStoppedMajority(ctx context.Context) bool {
+	if s.topology == nil {
+		return false
+	}
 	voters := s.topology.GetShard(topology.SystemShard).Replicas
 	var stoppedCount atomic.Int32
 	var reads sync.WaitGroup

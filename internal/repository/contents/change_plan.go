@@ -1,0 +1,152 @@
+package contents
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// With ChangeOptions.MayRepeat, the earlier states of a shard's records are read only if its whole chain is within the
+// shard's share of exactComparisonBytes. Opening a piece counts as pieceOpenBytes.
+const (
+	exactComparisonBytes = 64 << 20
+	pieceOpenBytes       = 8 << 10
+)
+
+// comparisonPlan says which records of two overlapping shards can differ.
+type comparisonPlan struct{ before, after *shardPlan }
+
+// shardPlan is the part of a comparisonPlan for one cut. The candidates for a change are the records of the pieces
+// from scanStart on, and unloggedKeys.
+type shardPlan struct {
+	snapshot *Snapshot
+	shard    repository.Shard
+	state    *pendingState
+	resolution
+	// stagedCommits has the result of findStagedCommits.
+	stagedCommits map[string][]byte
+	// unloggedKeys has the sorted keys of the records whose resolved state is not their stored one, or may not be: those
+	// with a committed intent, those that are due, and stagedCommits. They can change while no piece has them.
+	unloggedKeys [][]byte
+	// The pieces before optionalEnd are read only for a record whose state must be known.
+	optionalEnd, scanStart int
+	// scansOnlyNewWrites is set if the leader of the other cut has exported the scanned piece. The change log of any
+	// other replica may add records that were last written before that cut.
+	scansOnlyNewWrites bool
+}
+
+func planComparison(ctx context.Context, before, after *Snapshot, slots slotRange, options ChangeOptions) (plan comparisonPlan, err error) {
+	if plan.before, err = before.newShardPlan(ctx, slots, options.IncludesIDs); err != nil {
+		return plan, err
+	}
+	if plan.after, err = after.newShardPlan(ctx, slots, options.IncludesIDs); err != nil {
+		return plan, err
+	}
+	older, newer := plan.before, plan.after
+	isReversed := older.shard.AppliedIndex > newer.shard.AppliedIndex
+	if isReversed {
+		older, newer = newer, older
+	}
+	// No piece records that a bucket of ids was retired.
+	hasRevivedIDs := options.IncludesIDs && plan.after.state.Header.GetOldestBucket() < plan.before.state.Header.GetOldestBucket()
+	if hasRevivedIDs || !newer.continuesChain(older) || !newer.listsExpiriesSince(older) {
+		return plan, nil
+	}
+	newer.scanStart = newer.findPiecesAfter(older.shard.AppliedIndex)
+	if newer.scanStart == 0 {
+		return plan, nil // A base has no tombstones.
+	}
+	older.scanStart = len(older.shard.Pieces)
+	if options.MayRepeat && !isReversed && !older.isSmall() {
+		older.optionalEnd = older.scanStart
+		if newer.scanStart < len(newer.shard.Pieces) {
+			// A merged piece also has records from before the older cut, which must not be reported again.
+			older.optionalEnd = older.findPiecesAfter(newer.shard.Pieces[newer.scanStart].AfterIndex)
+			newer.scansOnlyNewWrites = newer.shard.Term == older.shard.Term && newer.shard.Pieces[newer.scanStart].Pack.SnapshotID == after.Manifest.ID
+		}
+	}
+	return plan, nil
+}
+
+func (s *Snapshot) newShardPlan(ctx context.Context, slots slotRange, includesIDs bool) (plan *shardPlan, err error) {
+	id, plan := s.findShard(slots.start), &shardPlan{snapshot: s}
+	if plan.state, err = s.getPendingState(ctx, id); err != nil {
+		return nil, err
+	}
+	if plan.resolution, err = s.getResolution(ctx, id, plan.state); err != nil {
+		return nil, err
+	}
+	plan.shard, err = s.ReadShard(ctx, id)
+	if err == nil && includesIDs {
+		plan.stagedCommits, err = s.findStagedCommits(ctx, plan.shard.Pieces, &plan.state.Header, slots)
+	}
+	keys := slices.Collect(maps.Values(plan.stagedCommits))
+	for _, pending := range plan.effects {
+		keys = append(keys, pending.recordKey)
+	}
+	for _, key := range plan.state.due.Keys {
+		keys = append(keys, record.AppendValueKey(nil, key))
+	}
+	plan.unloggedKeys = sortKeys(keys)
+	return plan, s.wrapError(id, err)
+}
+
+// continuesChain reports whether the chains of p and older belong to one history. They do if they share a piece, because
+// a restore, a rollback and a new series each start a chain anew.
+func (p *shardPlan) continuesChain(older *shardPlan) bool {
+	return p.snapshot.source == older.snapshot.source && slices.ContainsFunc(p.shard.Pieces, func(piece repository.Piece) bool {
+		others := older.shard.Pieces
+		index := sort.Search(len(others), func(index int) bool { return others[index].AppliedIndex >= piece.AppliedIndex })
+		return index < len(others) && others[index] == piece
+	})
+}
+
+// listsExpiriesSince reports whether unloggedKeys has every unwritten key that is expired in only one of p and older.
+func (p *shardPlan) listsExpiriesSince(older *shardPlan) bool {
+	header, olderHeader, due := &p.state.Header, &older.state.Header, &p.state.due
+	// An intent can stop the clock of its keys.
+	hasSameClocks := header.ClockMillis == olderHeader.ClockMillis && len(p.state.Intents)+len(older.state.Intents) == 0
+	if hasSameClocks || !header.HasExpiries && !olderHeader.HasExpiries {
+		return true
+	}
+	isCurrent := due.AppliedIndex >= p.shard.Pieces[len(p.shard.Pieces)-1].AppliedIndex
+	return isCurrent && due.NextExpiryMillis > max(header.ClockMillis, olderHeader.ClockMillis)
+}
+
+// findPiecesAfter returns the start of the shortest suffix of the chain that has every write after appliedIndex.
+func (p *shardPlan) findPiecesAfter(appliedIndex uint64) int {
+	pieces := p.shard.Pieces
+	start := len(pieces)
+	for start > 0 && pieces[start-1].AppliedIndex > appliedIndex {
+		start--
+		// Every piece of format 1 has the AfterIndex 0.
+		if afterIndex := pieces[start].AfterIndex; afterIndex > 0 && afterIndex <= appliedIndex {
+			break
+		}
+	}
+	return start
+}
+
+func (p *shardPlan) isSmall() bool {
+	costBytes := countLogicalBytes(p.shard.Pieces) + pieceOpenBytes*int64(len(p.shard.Pieces))
+	return costBytes <= p.snapshot.exactComparisonBytes/int64(p.snapshot.Manifest.ShardCount)
+}
+
+func countLogicalBytes(pieces []repository.Piece) (byteCount int64) {
+	for _, piece := range pieces {
+		byteCount += piece.LogicalBytes
+	}
+	return byteCount
+}
+
+func (c comparisonPlan) countScannedBytes() int64 {
+	return countLogicalBytes(c.before.shard.Pieces[c.before.scanStart:]) + countLogicalBytes(c.after.shard.Pieces[c.after.scanStart:])
+}
+
+func (c comparisonPlan) estimateMemoryBytes() int64 {
+	return workerBytes + EstimateScanBytes(c.before.shard) + EstimateScanBytes(c.after.shard)
+}

@@ -1,0 +1,146 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+)
+
+// cutFinder finds the cuts of a cluster in order, through its changes of series.
+type cutFinder struct {
+	Options
+	position  repository.Manifest
+	reader    *repository.SeriesReader
+	registers witness.Store
+	// checkTime is when searchCut last ended.
+	checkTime time.Time
+	// isCopy has the series that were written while the current one had a running cluster.
+	isCopy map[string]bool
+	// noticedLocation is the repository in the last notice of the current series, if hasReadNotice.
+	noticedLocation string
+	hasReadNotice   bool
+}
+
+func newCutFinder(ctx context.Context, options Options) (*cutFinder, error) {
+	series, source := options.From.GetSeries(), options.Source
+	if options.FromSource != source && errors.Is(source.CheckCluster(ctx, series), repository.ErrSequenceMissing) {
+		source = options.FromSource
+		next, err := repository.NewSeriesReader(source, series, options.From).ReadCut(ctx)
+		if next != nil {
+			err = fmt.Errorf("--from-repository has the later cut %s; read its feed to the end first", next.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	finder := &cutFinder{
+		Options: options, position: options.From, reader: repository.NewSeriesReader(source, series, options.From),
+		registers: new(witness.Client).GetReaderStore(options.Location, options.From.GetClusterID()), isCopy: map[string]bool{},
+	}
+	return finder, finder.checkLocation(ctx)
+}
+
+// searchCut returns the next cut of the current series or of the one that continues it, or nil if there is none yet.
+func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error) {
+	for {
+		if next, err := c.reader.ReadCut(ctx); next != nil || err != nil {
+			return next, err
+		}
+		successor, err := c.selectSuccessor(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if successor == "" {
+			return nil, c.checkLocation(ctx)
+		}
+		// The series may have got its last cut since it was read.
+		if next, err := c.reader.ReadCut(ctx); next != nil || err != nil {
+			return next, err
+		}
+		c.Warn(fmt.Sprintf("the cluster has left series %s, and the feed continues in series %s", c.reader.Series, successor))
+		c.reader, c.hasReadNotice = repository.NewSeriesReader(c.Source, successor, c.position), false
+	}
+}
+
+// selectSuccessor returns the series in which the cluster of the current one has continued, or "".
+func (c *cutFinder) selectSuccessor(ctx context.Context) (string, error) {
+	if c.Series == c.reader.Series {
+		return "", nil
+	}
+	successors, err := repository.NewSelector(c.Source).ListSuccessors(ctx, c.reader.Series)
+	successors = slices.DeleteFunc(successors, func(successor repository.Successor) bool {
+		hasEnded := successor.EndTime.Before(c.reader.LastTime)
+		return successor.Series != c.Series && (hasEnded || c.isCopy[successor.Series])
+	})
+	if err != nil || len(successors) == 0 {
+		return "", err
+	}
+	if c.Series != "" {
+		return selectNextSeries(successors, c.Series), nil
+	}
+	// A copy of a running cluster starts a series too.
+	first := successors[0]
+	hasEnded, err := c.hasSeriesEnded(ctx, first)
+	if err != nil {
+		return "", err
+	}
+	if !hasEnded {
+		for _, successor := range successors {
+			c.isCopy[successor.Series] = true
+			c.Warn(fmt.Sprintf("a copy of the cluster writes series %s; the feed stays in series %s", successor.Series, c.reader.Series))
+		}
+		return "", nil
+	}
+	overlapsNext := len(successors) > 1 && successors[1].StartTime.Before(first.EndTime)
+	if overlapsNext || first.StartTime.Before(c.reader.LastTime) {
+		return "", fmt.Errorf("%w: copies of the cluster have written at the same time; choose series %s or a later one, such as %s, with --source-cluster",
+			repository.ErrAmbiguous, c.reader.Series, first.Series)
+	}
+	return first.Series, nil
+}
+
+// selectNextSeries returns the first of successors that ended before target started, or else target, or "" if that is none of them.
+func selectNextSeries(successors []repository.Successor, target string) string {
+	index := slices.IndexFunc(successors, func(successor repository.Successor) bool { return successor.Series == target })
+	for _, successor := range successors[:index+1] {
+		if successor.Series == target || successor.EndTime.Before(successors[index].StartTime) {
+			return successor.Series
+		}
+	}
+	return ""
+}
+
+// hasSeriesEnded reports whether the cluster that started the current series has itself started successor, or has
+// stopped claiming its incarnation.
+func (c *cutFinder) hasSeriesEnded(ctx context.Context, successor repository.Successor) (bool, error) {
+	startTime, err := repository.NewSelector(c.Source).ReadStartTime(ctx, c.reader.Series)
+	if err != nil {
+		return false, err
+	}
+	return c.registers.HasLeftSeries(ctx, startTime, successor.EndTime)
+}
+
+// checkLocation fails if the cluster has moved to another repository while the feed ran. A notice that the feed finds at
+// its start may only have another name for this repository, or this may be a copy.
+func (c *cutFinder) checkLocation(ctx context.Context) error {
+	notice, err := c.registers.ReadNotice(ctx, c.reader.Series)
+	if err != nil {
+		return nil // A reader of cuts needs no access to the registers.
+	}
+	isNew, isFirst := notice.Repository != "" && notice.Repository != c.noticedLocation, !c.hasReadNotice
+	c.noticedLocation, c.hasReadNotice = notice.Repository, true
+	if !isNew || repository.IsSameLocation(notice.Repository, c.Location) {
+		return nil
+	}
+	message := fmt.Sprintf("the cluster now writes to the repository %.200q; give that as --repository, and this one as --from-repository", notice.Repository)
+	if !isFirst {
+		return errors.New(message)
+	}
+	c.Warn(message)
+	return nil
+}

@@ -1,0 +1,133 @@
+// Package feed writes the changes of a cluster from its repository, cut after cut.
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
+)
+
+const (
+	// pollInterval is the time between two requests for the next statement.
+	pollInterval = 100 * time.Millisecond
+	// checkInterval is the time between two searches for why that statement is absent.
+	checkInterval = 3 * time.Second
+	// cacheBytes holds the roots and blocks that consecutive cuts share.
+	cacheBytes = 384 << 20
+)
+
+// Options describes a feed.
+type Options struct {
+	// Source is the repository at Location.
+	Source   *repository.Repository
+	Location string
+	// From is the cut that the consumer has. FromSource is its repository: Source, or one that the cluster left after From.
+	From       repository.Manifest
+	FromSource *repository.Repository
+	// To, unless nil, is the last cut. Without it the feed ends at the newest cut, unless Follows is set.
+	To      *repository.Manifest
+	Follows bool
+	// Series, unless empty, is the series to follow if copies of the cluster have written several.
+	Series  string
+	Changes contents.ChangeOptions
+	// Warn receives messages for the operator.
+	Warn func(message string)
+}
+
+// Run writes the lines of each cut after options.From to output. It returns an error rather than omit a cut.
+func Run(ctx context.Context, options Options, output io.Writer) error {
+	source, fromSource := options.Source.WithReaderCaches(cacheBytes), options.FromSource
+	if fromSource == options.Source {
+		fromSource = source
+	}
+	if options.To != nil {
+		options.Series = options.To.GetSeries()
+	}
+	before, err := openCompleteCut(ctx, fromSource, options.From)
+	if err != nil {
+		return err
+	}
+	cuts, err := newCutFinder(ctx, options)
+	if err != nil {
+		return err
+	}
+	for options.To == nil || before.Manifest.ID != options.To.ID {
+		next, err := cuts.waitForCut(ctx)
+		if next == nil && err == nil {
+			return nil
+		}
+		var after *contents.Snapshot
+		if err == nil {
+			after, err = openCompleteCut(ctx, source, *next)
+		}
+		if err == nil {
+			err = contents.WriteFeedLines(ctx, before, after, options.Changes, output)
+		}
+		if err != nil {
+			return fmt.Errorf("the feed stops after cut %s: %w", before.Manifest.ID, explainError(ctx, source, before.Manifest, err))
+		}
+		before = after
+	}
+	return nil
+}
+
+func openCompleteCut(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*contents.Snapshot, error) {
+	if manifest.IsPartial() {
+		return nil, fmt.Errorf("%s is PARTIAL: %w", manifest.ID, repository.ErrPartial)
+	}
+	return contents.OpenManifest(ctx, source, manifest)
+}
+
+// explainError adds ErrPositionExpired to err if an object is missing because position has expired since it was opened.
+func explainError(ctx context.Context, source *repository.Repository, position repository.Manifest, err error) error {
+	if !errors.Is(err, repository.ErrNotFound) || errors.Is(err, repository.ErrPositionExpired) {
+		return err
+	}
+	if head, _ := source.ReadHead(ctx, position.GetSeries()); head.OldestNumber > position.SequenceNumber {
+		return fmt.Errorf("%w: %w", repository.ErrPositionExpired, err)
+	}
+	return err
+}
+
+// waitForCut returns the next cut, or nil at the end of the feed.
+func (c *cutFinder) waitForCut(ctx context.Context) (next *repository.Manifest, err error) {
+	for {
+		if !c.checkTime.IsZero() {
+			next, err = c.reader.PollCut(ctx)
+		}
+		isCheckDue := !c.Follows || time.Since(c.checkTime) >= checkInterval
+		if next == nil && err == nil && isCheckDue {
+			next, err = c.searchCut(ctx)
+			c.checkTime = time.Now()
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case next != nil && !c.isBeyondEnd(next):
+			c.position = *next
+			return next, nil
+		case c.To != nil && (next != nil || isCheckDue):
+			return nil, fmt.Errorf("%s is not among the later cuts", c.To.ID)
+		case !c.Follows:
+			return nil, nil
+		}
+		if err := syncutil.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// isBeyondEnd reports whether next follows Options.To. A feed without that or Follows ends at the head that it first
+// saw, so that it ends even if the consumer is slower than the cluster.
+func (c *cutFinder) isBeyondEnd(next *repository.Manifest) bool {
+	if c.To != nil {
+		return next.GetSeries() == c.Series && c.To.Precedes(*next)
+	}
+	return !c.Follows && next.SequenceNumber > c.reader.FirstHeadNumber
+}

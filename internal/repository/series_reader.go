@@ -1,0 +1,199 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// ErrPositionExpired means that the cuts after the position of a SeriesReader are no longer all in the repository.
+var ErrPositionExpired = errors.New("the position has expired")
+
+// minClusterIDLength tells the id of a fork from that of a cluster which happens to end like one.
+const minClusterIDLength = 8
+
+// GetSeries returns the id of the series of the cut.
+func (m Manifest) GetSeries() string { return getClusterID(m.ID) }
+
+// GetClusterID returns the id of the series of the cut without what NewForkID has appended.
+func (m Manifest) GetClusterID() string {
+	series := m.GetSeries()
+	if original := forkSuffix.ReplaceAllString(series, ""); len(original) >= minClusterIDLength {
+		return original
+	}
+	return series
+}
+
+// IsOfCluster reports whether the cluster clusterID, or a copy of it, took the cut. clusterID may be that of any of its series.
+func (m Manifest) IsOfCluster(clusterID string) bool {
+	return areOfSameCluster(clusterID, m.GetSeries())
+}
+
+// Precedes reports whether m was cut before other. Within a series, that does not depend on a clock.
+func (m Manifest) Precedes(other Manifest) bool {
+	if m.GetSeries() == other.GetSeries() {
+		return compareIDs(m.ID, other.ID) < 0
+	}
+	return m.CutTime.Before(other.CutTime)
+}
+
+// ReadPosition is ReadManifest, but also finds a deleted snapshot that is still a recovery point.
+func (s Selector) ReadPosition(ctx context.Context, id string) (Manifest, error) {
+	manifest, err := s.repository.ReadManifest(ctx, id)
+	if !errors.Is(err, ErrNotFound) {
+		return manifest, err
+	}
+	point, pointErr := s.repository.readPointByID(ctx, id)
+	if point != nil {
+		return *point, nil
+	}
+	return Manifest{}, errors.Join(pointErr, fmt.Errorf("%w, or was never in this repository: %w", ErrPositionExpired, err))
+}
+
+// SeriesReader returns every cut of one series in order, also safety snapshots and PARTIAL cuts. It reads statements by name,
+// so an incomplete listing cannot make it skip one.
+type SeriesReader struct {
+	// Series is the id of the series.
+	Series string
+	// LastTime is the time of the last statement that was read, or of the position.
+	LastTime time.Time
+	// FirstHeadNumber is the number of the head at the first call of ReadCut.
+	FirstHeadNumber uint64
+
+	repository *Repository
+	position   Manifest
+	// number is that of the last statement that was read. hash is its hash, or zero if that is unknown.
+	number uint64
+	hash   Hash
+}
+
+// NewSeriesReader returns a reader of the cuts of series after position. If position is of another series, those are all cuts.
+func NewSeriesReader(source *Repository, series string, position Manifest) *SeriesReader {
+	reader := &SeriesReader{Series: series, LastTime: position.CutTime, repository: source, position: position}
+	if position.GetSeries() == series {
+		reader.number = position.SequenceNumber
+	}
+	return reader
+}
+
+// PollCut returns the next cut, or nil if the next statement is absent. That costs one request. Only ReadCut can tell
+// whether that statement is unpublished or has expired.
+func (s *SeriesReader) PollCut(ctx context.Context) (*Manifest, error) {
+	for {
+		statement, err := s.repository.readStatement(ctx, s.Series, s.number+1)
+		if err != nil {
+			return nil, ignoreError(err, ErrNotFound)
+		}
+		if s.hash != (Hash{}) && statement.PreviousHash != s.hash {
+			return nil, fmt.Errorf("statement %d of %s does not continue the one that was read before it: %w", statement.Number, s.Series, base.ErrCorrupt)
+		}
+		s.number, s.hash, s.LastTime = statement.Number, statement.GetHash(), statement.Time
+		if manifest := statement.Manifest; manifest != nil && manifest.SequenceNumber == statement.Number {
+			s.position = *manifest
+			return manifest, nil
+		}
+	}
+}
+
+// ReadCut returns the next cut, or nil if the series has no later one. It returns ErrPositionExpired if a cut may be missing.
+func (s *SeriesReader) ReadCut(ctx context.Context) (*Manifest, error) {
+	if s.position.isFormat1() {
+		return nil, fmt.Errorf("%s is a snapshot of release 0.1, which recorded no sequence of cuts", s.position.ID)
+	}
+	head, err := s.repository.ReadHead(ctx, s.Series)
+	if err != nil {
+		return nil, err
+	}
+	s.FirstHeadNumber = cmp.Or(s.FirstHeadNumber, head.Number)
+	if head.Number < s.number {
+		return nil, fmt.Errorf("%w: the sequence of %s ends at statement %d, expected at least %d", ErrSequenceMissing, s.Series, head.Number, s.number)
+	}
+	if head.OldestNumber > s.number+1 {
+		return s.skipExpiredStatements(ctx, head)
+	}
+	next, err := s.PollCut(ctx)
+	if next == nil && err == nil && s.number < head.Number {
+		return nil, fmt.Errorf("%w, or statement %d of %s is lost", ErrPositionExpired, s.number+1, s.Series)
+	}
+	return next, err
+}
+
+// skipExpiredStatements serves a cluster without recovery points, whose statements expire while its snapshots remain.
+func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement) (*Manifest, error) {
+	if head.Manifest != nil && head.Manifest.ID == s.position.ID {
+		s.number, s.hash, s.LastTime = head.Number, head.GetHash(), head.Time
+		return nil, nil
+	}
+	snapshotIDs, _, err := s.repository.listSeries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ids := snapshotIDs[s.Series]
+	for _, run := range head.Runs {
+		ids = append(ids, run.First.ID)
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return s.number > 0 && compareIDs(id, s.position.ID) <= 0 })
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%w: no cut after %s remains", ErrPositionExpired, s.position.ID)
+	}
+	next, err := NewSelector(s.repository).ReadPosition(ctx, slices.MinFunc(ids, compareIDs))
+	if err != nil {
+		return nil, err
+	}
+	if !next.followsDirectly(s.position) {
+		return nil, fmt.Errorf("%w: the cuts between %s and %s are gone", ErrPositionExpired, s.position.ID, next.ID)
+	}
+	s.position, s.number, s.hash, s.LastTime = next, next.SequenceNumber, Hash{}, next.CutTime
+	return &next, nil
+}
+
+// followsDirectly reports whether the manifests prove that no cut lies between previous and m.
+func (m Manifest) followsDirectly(previous Manifest) bool {
+	buildsOnPrevious := len(m.Tables) > 1 && m.Tables[len(m.Tables)-2].ID == previous.ID
+	return buildsOnPrevious || getAttemptNumber(m.ID) == getAttemptNumber(previous.ID)+1
+}
+
+// Successor is a series under which a cluster, or a copy of it, has continued.
+type Successor struct {
+	Series string
+	// StartTime and EndTime are the times of its first and its newest statement.
+	StartTime, EndTime time.Time
+}
+
+// ListSuccessors returns the series of the same cluster that started after series and have a cut, oldest first.
+func (s Selector) ListSuccessors(ctx context.Context, series string) (successors []Successor, err error) {
+	ids, err := s.repository.ListSuccessors(ctx, series)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		head, err := s.repository.ReadHead(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if head.Manifest == nil {
+			continue
+		}
+		startTime, err := s.ReadStartTime(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		successors = append(successors, Successor{id, startTime, head.Time})
+	}
+	slices.SortFunc(successors, func(a, b Successor) int { return a.StartTime.Compare(b.StartTime) })
+	return successors, nil
+}
+
+// ReadStartTime returns the time of the first history record of series, or zero if it has none.
+func (s Selector) ReadStartTime(ctx context.Context, series string) (time.Time, error) {
+	first, _, err := s.repository.withoutSignatureChecks().readHistoryRecord(ctx, series, 1)
+	if err != nil || len(first.Events) == 0 {
+		return time.Time{}, ignoreError(err, ErrNotFound)
+	}
+	return first.Events[len(first.Events)-1].Time, nil
+}

@@ -47,7 +47,9 @@ with the id of its last point. PARTIAL cuts, snapshots included, are also shown 
 					fmt.Fprintf(output, "Damaged:\t%s\n", describeDamagedPeriod(gap))
 				}
 				for _, period := range window.Partial {
-					fmt.Fprintf(output, "PARTIAL:\t%s to %s, cuts %s to %s\n", period.From.Format(time.RFC3339Nano), period.To.Format(time.RFC3339Nano), period.FirstID, period.LastID)
+					if period.FirstID != period.LastID || len(period.SnapshotIDs) == 0 {
+						fmt.Fprintf(output, "PARTIAL:\t%s to %s, cuts %s to %s\n", period.From.Format(time.RFC3339Nano), period.To.Format(time.RFC3339Nano), period.FirstID, period.LastID)
+					}
 					for _, id := range period.SnapshotIDs {
 						fmt.Fprintf(output, "PARTIAL snapshot:\t%s\n", id)
 					}

@@ -17,7 +17,9 @@ rolled-back node took that for "no record" ([bug 1040](bugs/1040-delete-markers-
 | A new number for each write, none deleted | Needs only `If-None-Match`, but an incarnation every 5 s makes 6.3 million objects a year |
 | A new number for each writer, which overwrites its own | Chosen: one object for each start or term. It degrades to the previous option in a write-once store. |
 
-A reader finds the last number by doubling and bisection, and then caches it, so a read is two GETs. The second proves the mount.
+A reader finds the last number by doubling and bisection, and then caches it, so a read is three GETs. The last proves the mount.
+My first version searched one number at a time, and took four round trips to see a new fence. With 4.5 s for each request, a cut-off side then outlasted the
+fence's wait. It now asks for the next two numbers at once, and takes one round trip, as the listing did.
 
 ## Other listings
 

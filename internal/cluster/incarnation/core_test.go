@@ -162,6 +162,7 @@ func TestNoNumberAuthorizesTwoClusters(t *testing.T) {
 			}
 			if random.IntN(15) == 0 {
 				clusters = append(clusters, r.startCluster(cluster.disk, 0))
+				continue
 			}
 			number, confirmationTime := cluster.state.Claim.Number, cluster.confirmationTime
 			if cluster.runOperation(); cluster.confirmationTime == confirmationTime {

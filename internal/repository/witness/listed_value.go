@@ -1,9 +1,9 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -16,15 +16,15 @@ import (
 
 func isTemporary(name string) bool { return strings.HasSuffix(name, ".tmp") }
 
-func (s session) listVersions(ctx context.Context, name string) (versions []string, err error) {
-	directory := s.getPrefix() + name + "/"
-	err = s.driver.List(ctx, directory, func(listed string, _ int64) error {
+// listVersions returns the size of the body of each version.
+func (s session) listVersions(ctx context.Context, name string) (map[string]int64, error) {
+	directory, sizes := s.getPrefix()+name+"/", make(map[string]int64)
+	return sizes, s.driver.List(ctx, directory, func(listed string, size int64) error {
 		if !isTemporary(listed) {
-			versions = append(versions, strings.TrimPrefix(listed, directory))
+			sizes[strings.TrimPrefix(listed, directory)] = size
 		}
 		return nil
 	})
-	return versions, err
 }
 
 func (s session) readListedValue(name string) (value Value, err error) {
@@ -32,16 +32,20 @@ func (s session) readListedValue(name string) (value Value, err error) {
 	if cached, isCached := s.client.listedValues.Load(key); isCached {
 		return cached.(Value), nil
 	}
-	versions, err := s.listVersions(s.ctx, name)
-	if err == nil && len(versions) == 0 {
-		versions, err = s.listVersions(driver.WithVersionListing(s.ctx), name)
+	sizes, err := s.listVersions(s.ctx, name)
+	if err == nil && len(sizes) == 0 {
+		var mountCheck errgroup.Group
+		mountCheck.Go(func() error {
+			_, err := s.findMarker()
+			return err
+		})
+		sizes, err = s.listVersions(driver.WithVersionListing(s.ctx), name)
+		err = cmp.Or(err, mountCheck.Wait())
 	}
-	switch {
-	case err != nil:
-	case len(versions) == 0:
-		_, err = s.findMarker()
-	default:
-		value.Version = slices.Max(versions)
+	for version := range sizes {
+		value.Version = max(value.Version, version)
+	}
+	if err == nil && sizes[value.Version] > 0 {
 		value.Body, err = s.readObject(key.name + value.Version)
 	}
 	if errors.Is(err, driver.ErrNotFound) {
@@ -83,7 +87,7 @@ func (s session) writeListedValue(name string, value Value) error {
 	}
 	// Former versions only take space, and the credentials need not permit their deletion.
 	versions, _ := s.listVersions(ctx, name)
-	for _, version := range versions {
+	for version := range versions {
 		if version < value.Version && err == nil {
 			_, err = s.driver.Delete(ctx, directory+version)
 		}

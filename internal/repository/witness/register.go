@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -41,38 +43,61 @@ func (s session) readObject(name string) ([]byte, error) {
 	}
 }
 
-// readLastEntry returns an entry that was the last one at some time during the call.
-func readLastEntry[Contents any](s session, register string) (entry[Contents], error) {
-	key, last := objectKey{s.location, s.formatEntryName(register, 0)}, entry[Contents]{register: register}
-	cached, _ := s.client.indexes.LoadOrStore(key, uint64(0))
-	var data []byte
-	readEntry := func(index uint64) (bool, error) {
-		stored, err := s.readObject(s.formatEntryName(register, index))
-		if errors.Is(err, driver.ErrNotFound) {
-			return false, nil
-		}
-		data = stored
-		return err == nil, err
+// readEntry returns nil if the entry does not exist.
+func (s session) readEntry(register string, index uint64) ([]byte, error) {
+	data, err := s.readObject(s.formatEntryName(register, index))
+	if errors.Is(err, driver.ErrNotFound) {
+		return nil, nil
 	}
-	var err error
-	if last.index, err = driver.FindLastNumber(cached.(uint64), readEntry); err != nil {
-		return last, err
+	return data, err
+}
+
+// findLastEntry searches from the index known. It needs one round trip if the register has one further entry, because
+// a fence takes effect only on a node that reads it in time, and otherwise at least two.
+func (s session) findLastEntry(register string, known uint64) (index uint64, data []byte, err error) {
+	var next [2][]byte
+	var reads errgroup.Group
+	for offset := range uint64(len(next)) {
+		reads.Go(func() (err error) {
+			next[offset], err = s.readEntry(register, known+1+offset)
+			return err
+		})
+	}
+	switch index, err = known, reads.Wait(); {
+	case err != nil:
+	case next[1] != nil:
+		index, err = driver.FindLastNumber(known+2, func(index uint64) (bool, error) {
+			data, err := s.readEntry(register, index)
+			return data != nil, err
+		})
+	case next[0] != nil:
+		return known + 1, next[0], nil
 	}
 	// Each of these reads proves that the directory was still mounted when the next entry was absent.
-	if last.index == 0 {
-		_, err = s.findMarker()
-		return last, err
-	}
-	switch isPresent, err := readEntry(last.index); {
+	switch {
 	case err != nil:
-		return last, err
-	case !isPresent:
-		s.client.indexes.Delete(key)
-		return readLastEntry[Contents](s, register)
+	case index == 0:
+		_, err = s.findMarker()
+	default:
+		if data, err = s.readEntry(register, index); data == nil && err == nil {
+			return s.findLastEntry(register, 0)
+		}
 	}
-	s.client.indexes.Store(key, last.index)
-	if err := decodeEnvelope(data, entryKind, &last.contents); err != nil {
-		last.damage = fmt.Errorf("%s: %w", s.formatEntryName(register, last.index), err)
+	return index, data, err
+}
+
+// readLastEntry returns an entry that was the last one at some time during the call.
+func readLastEntry[Contents any](s session, register string) (entry[Contents], error) {
+	key := objectKey{s.location, s.formatEntryName(register, 0)}
+	known, _ := s.client.indexes.LoadOrStore(key, uint64(0))
+	index, data, err := s.findLastEntry(register, known.(uint64))
+	last := entry[Contents]{register: register, index: index}
+	if err != nil {
+		return last, err
+	}
+	s.client.indexes.Store(key, index)
+	if err := decodeEnvelope(data, entryKind, &last.contents); err != nil && index > 0 {
+		last.damage = fmt.Errorf("%s: %w", s.formatEntryName(register, index), err)
 	}
 	return last, nil
 }

@@ -62,10 +62,11 @@ Running it again is safe. The user needs the write role.`,
 		var writer *importer.Writer
 		verb := "Checked"
 		if !*isDryRun {
-			writer, err = connectForImport(command.Context(), flags)
+			options, status, err := findClusterOptions(command.Context(), flags)
 			if err != nil {
 				return err
 			}
+			writer = importer.NewWriter(options, status.ShardCount)
 			defer func() { _ = writer.Close() }()
 			verb = "Imported"
 		}
@@ -89,25 +90,26 @@ Running it again is safe. The user needs the write role.`,
 	return command
 }
 
-func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer, error) {
+// findClusterOptions returns the options of a client of the cluster's keys.
+func findClusterOptions(ctx context.Context, flags *adminFlags) (options redis.ClusterOptions, status health.Status, err error) {
 	adminClient, err := flags.newClient()
 	if err != nil {
-		return nil, err
+		return options, status, err
 	}
 	loaded, err := flags.loadCredentials()
 	if err != nil {
-		return nil, err
+		return options, status, err
 	}
-	status, err := getClusterStatus(ctx, adminClient)
+	status, err = getClusterStatus(ctx, adminClient)
 	if err != nil {
-		return nil, err
+		return options, status, err
 	}
 	if status.ClusterVersion < base.MinClusterVersion {
-		return nil, fmt.Errorf("the cluster version is %d, expected at least %d; upgrade the cluster first", status.ClusterVersion, base.MinClusterVersion)
+		return options, status, fmt.Errorf("the cluster version is %d, expected at least %d; upgrade the cluster first", status.ClusterVersion, base.MinClusterVersion)
 	}
-	options := redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
-	logging.Disable() // Import reports the errors that outlast its retries.
-	return importer.NewWriter(options, status.ShardCount), nil
+	options = redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
+	logging.Disable() // The caller reports the errors that outlast its retries.
+	return options, status, nil
 }
 
 func getClusterStatus(ctx context.Context, client *admin.Client) (health.Status, error) {

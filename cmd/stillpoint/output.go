@@ -112,6 +112,11 @@ func confirmOnTerminal(command *cobra.Command, question string) error {
 	if _, isTerminal := getTerminal(command.InOrStdin()); !isTerminal {
 		return nil
 	}
+	return askForConfirmation(command, question)
+}
+
+// askForConfirmation asks question and fails unless the answer on stdin is yes.
+func askForConfirmation(command *cobra.Command, question string) error {
 	command.PrintErrf("%s [y/N] ", question)
 	answers := make(chan string, 1)
 	go func() {

@@ -63,6 +63,12 @@ func appendDiffLine(lines []byte, change *Change, counts *DiffCounts) []byte {
 		counts.ChangedCount++
 		lines = append(lines, `{"change":"changed",`...)
 	}
-	lines = appendBytesField(lines, "key", change.Name)
-	return append(change.After.AppendJSONField(change.Before.AppendJSONField(lines, "before"), "after"), '}')
+	lines = AppendKeyField(lines, change.Name)
+	if change.Before.Exists() {
+		lines = AppendValueObject(append(lines, `,"before":`...), &change.Before.Value)
+	}
+	if change.After.Exists() {
+		lines = AppendValueObject(append(lines, `,"after":`...), &change.After.Value)
+	}
+	return append(lines, '}')
 }

@@ -35,9 +35,9 @@ func appendFeedLine(lines []byte, change *Change) []byte {
 	case change.Kind != record.KindValue:
 		return lines
 	case change.After.Exists():
-		lines = appendValue(appendBytesField(append(lines, `{"type":"set",`...), "key", change.Name), change.After.Value)
+		lines = appendValue(AppendKeyField(append(lines, `{"type":"set",`...), change.Name), change.After.Value)
 	default:
-		lines = appendBytesField(append(lines, `{"type":"delete",`...), "key", change.Name)
+		lines = AppendKeyField(append(lines, `{"type":"delete",`...), change.Name)
 	}
 	return append(lines, '}')
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 	"unicode/utf8"
+
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 const (
@@ -26,13 +28,15 @@ func (e Entry) AppendJSON(buffer []byte) []byte {
 	return append(appendValueFields(append(buffer, ','), e), '}')
 }
 
-// AppendJSONField appends a comma and the field name with the value and its expiry time as in Dump, if the record exists.
-func (r RecordState) AppendJSONField(buffer []byte, name string) []byte {
-	if !r.Exists() {
-		return buffer
+// AppendKeyField appends the field of key as in Dump.
+func AppendKeyField(buffer, key []byte) []byte { return appendBytesField(buffer, "key", key) }
+
+// AppendValueObject appends an object with the fields of value as in Dump, or null for nil.
+func AppendValueObject(buffer []byte, value *record.Value) []byte {
+	if value == nil {
+		return append(buffer, "null"...)
 	}
-	buffer = append(append(append(buffer, `,"`...), name...), `":{`...)
-	return append(appendValueFields(buffer, Entry{Value: r.Value.Data, ExpiresAtMillis: r.Value.ExpiresAtMillis}), '}')
+	return append(appendValueFields(append(buffer, '{'), Entry{Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}), '}')
 }
 
 func appendValueFields(buffer []byte, entry Entry) []byte {

@@ -31,7 +31,7 @@ func (s *Snapshot) Sum(ctx context.Context, options ScanOptions, reportNonIntege
 		var keyCount int64
 		var sum, term big.Int
 		err := s.scanRange(ctx, slots, filter, func(entry Entry) error {
-			if parseInteger(&term, entry.Value) {
+			if ParseInteger(&term, entry.Value) {
 				keyCount++
 				sum.Add(&sum, &term)
 				return nil
@@ -51,8 +51,8 @@ func (s *Snapshot) Sum(ctx context.Context, options ScanOptions, reportNonIntege
 	return total, err
 }
 
-// parseInteger sets result to the value of text, and reports whether text is a canonical integer.
-func parseInteger(result *big.Int, text []byte) bool {
+// ParseInteger sets result to the value of text, and reports whether text is a canonical integer.
+func ParseInteger(result *big.Int, text []byte) bool {
 	if value, ok := base.ParseInteger(text); ok {
 		result.SetInt64(value)
 		return true

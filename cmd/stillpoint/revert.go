@@ -1,0 +1,157 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
+	"github.com/lirawell/stillpoint/internal/tooling/revert"
+)
+
+// defaultRevertRate does a million keys, with their check, in under a minute (journal/scanning-changes.md).
+const defaultRevertRate = 30_000
+
+type revertFlags struct {
+	admin                             *adminFlags
+	repository                        *repositoryFlags
+	selection                         *selectionFlags
+	from, to, conflictsPath           string
+	isDryRun, isConfirmed, overwrites bool
+	keysPerSecond                     int32
+}
+
+type revertResult struct {
+	FromID string `json:"from_id"`
+	ToID   string `json:"to_id"`
+	*revert.Result
+	NetChange string `json:"net_change"`
+	IsDryRun  bool   `json:"is_dry_run"`
+}
+
+func init() { registerCommand("", newRevertCommand) }
+
+func newRevertCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revert",
+		Short: "Undo the changes of selected keys in the live cluster",
+		Long: `Give each selected key that differs between two cuts its value and expiry of --from, or delete it, if its
+live value still is that of --to. Clients keep running, and other keys keep their later writes.
+
+A key that already has its state of --from is unchanged. Any other is a conflict, and makes the exit status 1
+unless --overwrite reverts it too. The command first shows the counts and the net change of all integer
+values, and asks for confirmation. It can be interrupted and repeated.
+
+It works on keys, not transactions: it also undoes good writes to these keys between the two cuts, and
+transaction ids stay committed. The user needs the write role.` + selectorHelp,
+		Example: `  stillpoint revert --from @2027-03-01T14:36:55Z --to @now --prefix fee: --admin 127.0.0.1:7002 --dry-run --conflicts-file conflicts.jsonl
+  stillpoint revert --from GOOD_ID --to BAD_ID --match '{acct:*}:status' --admin 127.0.0.1:7002`,
+	}
+	f := &revertFlags{admin: addAdminFlags(command), repository: addCutFlags(command), selection: addSelectionFlags(command)}
+	flags := command.Flags()
+	flags.Lookup("repository").Usage = "`location` of the repository (default: the cluster's own)"
+	flags.StringVar(&f.from, "from", "", "`ID` of a cut with the good values")
+	flags.StringVar(&f.to, "to", "", "`ID` of a cut with the bad values")
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "only show the counts and the net change")
+	flags.BoolVar(&f.isConfirmed, "yes", false, "do not ask for confirmation")
+	flags.BoolVar(&f.overwrites, "overwrite", false, "revert the conflicts too, which discards their writes since --to")
+	flags.StringVar(&f.conflictsPath, "conflicts-file", "", "write a JSON line with key, from, to and live to this `file` for each conflict")
+	flags.Int32Var(&f.keysPerSecond, "keys-per-second", defaultRevertRate, "most `keys` to write in a second")
+	_ = command.MarkFlagRequired("from")
+	_ = command.MarkFlagRequired("to")
+	command.RunE = func(command *cobra.Command, _ []string) error { return f.connectAndRevert(command) }
+	return command
+}
+
+func (f *revertFlags) connectAndRevert(command *cobra.Command) error {
+	switch {
+	case len(f.selection.prefixes)+len(f.selection.patterns) == 0:
+		return newUsageError("--prefix or --match is required; --match '*' selects every key")
+	case slices.ContainsFunc(f.selection.prefixes, func(prefix []byte) bool { return len(prefix) == 0 }):
+		return newUsageError("--prefix has an empty value, perhaps from an unset variable; --match '*' selects every key")
+	case f.keysPerSecond < 1:
+		return newUsageError("--keys-per-second is %d, expected at least 1", f.keysPerSecond)
+	}
+	clientOptions, status, err := findClusterOptions(command.Context(), f.admin)
+	if err != nil {
+		return err
+	}
+	client := batchclient.New(clientOptions, status.ShardCount, "revert")
+	defer func() { _ = client.Close() }()
+	f.repository.location, f.repository.sourceCluster = cmp.Or(f.repository.location, status.Repository), cmp.Or(f.repository.sourceCluster, status.ClusterID)
+	return f.repository.withRepository(command, func(source *repository.Repository) error {
+		options := revert.Options{
+			Selection: contents.ScanOptions{Prefixes: f.selection.prefixes, Patterns: f.selection.patterns}, Overwrites: f.overwrites, KeysPerSecond: int(f.keysPerSecond),
+		}
+		if options.From, err = f.repository.openSnapshot(command, source, f.from); err != nil {
+			return fmt.Errorf("--from: %w", err)
+		}
+		if options.To, err = f.repository.openSnapshot(command, source, f.to); err != nil {
+			return fmt.Errorf("--to: %w", err)
+		}
+		return f.runRevert(command, client, options)
+	})
+}
+
+func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Client, options revert.Options) error {
+	from, to := options.From.Manifest, options.To.Manifest
+	if to.Precedes(from) {
+		command.PrintErrln("stillpoint: warning: --from was cut after --to, so this applies their changes instead of undoing them")
+	}
+	result, err := f.runPass(command, client, options, revert.CheckKeys, "checked")
+	if err != nil {
+		return fmt.Errorf("%w; nothing was changed", err)
+	}
+	command.PrintErrf("Back to %s, cut at %s, from %s, cut at %s:\n", from.ID, from.CutTime.Format(time.RFC3339), to.ID, to.CutTime.Format(time.RFC3339))
+	command.PrintErrf("%d keys to revert (%d of them conflicts), %d unchanged, %d conflicts to leave. Net change of integer values: %+d\n",
+		result.RevertedKeyCount, result.OverwrittenKeyCount, result.UnchangedKeyCount, result.ConflictKeyCount, &result.NetChange)
+	if !f.isDryRun && result.RevertedKeyCount > 0 {
+		if !f.isConfirmed {
+			if err := askForConfirmation(command, "Revert these keys?"); err != nil {
+				return fmt.Errorf("%w; answer y, or give --yes", err)
+			}
+		}
+		if result, err = f.runPass(command, client, options, revert.RevertKeys, "finished"); err != nil {
+			return fmt.Errorf("%w (stopped after reverting at least %d keys; to continue, repeat the command with --from %s --to %s)", err, result.RevertedKeyCount, from.ID, to.ID)
+		}
+	}
+	err = printResult(command, revertResult{from.ID, to.ID, result, result.NetChange.String(), f.isDryRun}, func(output io.Writer) {
+		label := "Reverted"
+		if f.isDryRun {
+			label = "Would revert"
+		}
+		_, _ = fmt.Fprintf(output, "%s:\t%d\nUnchanged:\t%d\nConflicts:\t%d\nNet change:\t%+d\n", label, result.RevertedKeyCount, result.UnchangedKeyCount, result.ConflictKeyCount, &result.NetChange)
+	})
+	if err == nil && result.ConflictKeyCount > 0 {
+		return fmt.Errorf("%d keys are conflicts, which have changed since %s and keep their values; see --conflicts-file and --overwrite", result.ConflictKeyCount, to.ID)
+	}
+	return err
+}
+
+type revertPass func(context.Context, *batchclient.Client, revert.Options) (*revert.Result, error)
+
+// runPass shows the progress of pass, and replaces the conflicts file with its conflicts.
+func (f *revertFlags) runPass(command *cobra.Command, client *batchclient.Client, options revert.Options, pass revertPass, verb string) (result *revert.Result, err error) {
+	if f.conflictsPath != "" {
+		file, createErr := revert.OpenConflictsFile(f.conflictsPath)
+		if createErr != nil {
+			return new(revert.Result), createErr
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		options.Conflicts = file
+	}
+	display := newProgress(command)
+	defer display.Finish()
+	options.ReportProgress = func(result *revert.Result) {
+		display.Update("%s %d keys", verb, result.RevertedKeyCount+result.UnchangedKeyCount+result.ConflictKeyCount)
+	}
+	return pass(command.Context(), client, options)
+}

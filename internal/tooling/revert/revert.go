@@ -1,0 +1,207 @@
+// Package revert gives keys of a live cluster back the values that they had in an earlier cut.
+package revert
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"math/big"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
+)
+
+const (
+	// maxBatchKeyCount keeps a TXN from delaying the writes behind it in its shard.
+	maxBatchKeyCount = 100
+	// maxBatchCount is the number of batches that are read or written at once.
+	maxBatchCount = 16
+	// checkSpeedup is how many reads cost the cluster as much as one read and one write.
+	checkSpeedup = 4
+)
+
+// Options describes a revert.
+type Options struct {
+	// The selected keys that differ between From and To get their state in From.
+	From, To  *contents.Snapshot
+	Selection contents.ScanOptions
+	// Overwrites reverts the conflicts too.
+	Overwrites bool
+	// KeysPerSecond limits the writes.
+	KeysPerSecond int
+	// Conflicts, unless nil, receives a JSON line for each conflict, before that is overwritten.
+	Conflicts io.Writer
+	// ReportProgress receives the result so far. Its calls do not overlap.
+	ReportProgress func(*Result)
+}
+
+// Result counts each key that differs between the two cuts once.
+type Result struct {
+	RevertedKeyCount  int64 `json:"reverted_key_count"`
+	UnchangedKeyCount int64 `json:"unchanged_key_count"`
+	ConflictKeyCount  int64 `json:"conflict_key_count"`
+	// OverwrittenKeyCount counts the reverted keys that were conflicts.
+	OverwrittenKeyCount int64 `json:"overwritten_key_count"`
+	// NetChange is what the reverted keys add to the sum of all integer values.
+	NetChange big.Int `json:"-"`
+}
+
+func (r *Result) addResult(other *Result) {
+	r.RevertedKeyCount += other.RevertedKeyCount
+	r.UnchangedKeyCount += other.UnchangedKeyCount
+	r.ConflictKeyCount += other.ConflictKeyCount
+	r.OverwrittenKeyCount += other.OverwrittenKeyCount
+	r.NetChange.Add(&r.NetChange, &other.NetChange)
+}
+
+// CheckKeys returns what RevertKeys would do now. It only reads.
+func CheckKeys(ctx context.Context, client *batchclient.Client, options Options) (*Result, error) {
+	options.KeysPerSecond *= checkSpeedup
+	return (&pass{Options: options, client: client, isDryRun: true}).run(ctx)
+}
+
+// RevertKeys writes each key on the condition that it still has its value of options.To. After an error, the result has
+// the keys that are known to be done, and calling it again is safe.
+func RevertKeys(ctx context.Context, client *batchclient.Client, options Options) (*Result, error) {
+	return (&pass{Options: options, client: client}).run(ctx)
+}
+
+// pass is one run over the keys.
+type pass struct {
+	Options
+	client       *batchclient.Client
+	isDryRun     bool
+	clock        clusterClock
+	limiter      *rate.Limiter
+	batchPermits *semaphore.Weighted
+
+	// mutex guards result and Conflicts.
+	mutex  sync.Mutex
+	result Result
+}
+
+func (p *pass) run(ctx context.Context) (result *Result, err error) {
+	if p.clock, err = readClusterClock(ctx, p.client); err != nil {
+		return &p.result, err
+	}
+	p.limiter, p.batchPermits = rate.NewLimiter(rate.Limit(p.KeysPerSecond), maxBatchKeyCount), semaphore.NewWeighted(maxBatchCount)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var batches sync.WaitGroup
+	err = contents.ScanChanges(ctx, p.From, p.To, contents.ChangeOptions{ScanOptions: p.Selection}, func(changes iter.Seq[*contents.Change]) error {
+		for keys := range p.divideChanges(changes) {
+			if err := p.batchPermits.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			batches.Go(func() {
+				defer p.batchPermits.Release(1)
+				if err := p.revertBatch(ctx, keys); err != nil {
+					cancel(err)
+				}
+			})
+		}
+		return nil
+	})
+	batches.Wait()
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return &p.result, err
+}
+
+// divideChanges returns batches whose keys are in one shard of the live cluster.
+func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*changedKey] {
+	return func(yield func([]*changedKey) bool) {
+		var keys []*changedKey
+		byteCount := 0
+		for change := range changes {
+			isFull := len(keys) == maxBatchKeyCount || byteCount >= batchclient.MaxTransactionBytes
+			if isFull || len(keys) > 0 && p.client.FindShard(change.Name) != p.client.FindShard(keys[0].name) {
+				if !yield(keys) {
+					return
+				}
+				keys, byteCount = nil, 0
+			}
+			keys, byteCount = append(keys, newChangedKey(change)), byteCount+2*len(change.Name)+len(change.Before.Encoded)+len(change.After.Encoded)
+		}
+		if len(keys) > 0 {
+			yield(keys)
+		}
+	}
+}
+
+// revertBatch writes keys in one TXN. If a client has changed one meanwhile, it reads them again and writes each on its own.
+func (p *pass) revertBatch(ctx context.Context, keys []*changedKey) error {
+	for transactionKeyCount := len(keys); len(keys) > 0; transactionKeyCount = 1 {
+		if err := p.limiter.WaitN(ctx, len(keys)); err != nil {
+			return err
+		}
+		if err := classifyKeys(ctx, p.client, p.clock, keys); err != nil {
+			return err
+		}
+		if err := p.writeConflicts(keys); err != nil {
+			return fmt.Errorf("write the conflicts: %w", err)
+		}
+		var finished, unwritten []*changedKey
+		for _, key := range keys {
+			if p.needsWrite(key) && !p.isDryRun {
+				unwritten = append(unwritten, key)
+			} else {
+				finished = append(finished, key)
+			}
+		}
+		written, refused, err := writeKeys(ctx, p.client, unwritten, transactionKeyCount)
+		p.countKeys(append(finished, written...))
+		if err != nil {
+			return err
+		}
+		keys = refused
+	}
+	return nil
+}
+
+func (p *pass) needsWrite(key *changedKey) bool {
+	return key.state == stateBad || key.state == stateConflict && p.Overwrites
+}
+
+func (p *pass) writeConflicts(keys []*changedKey) (err error) {
+	var lines []byte
+	for _, key := range keys {
+		if key.state == stateConflict && p.Conflicts != nil {
+			lines = key.appendConflictLine(lines, p.Overwrites && !p.isDryRun)
+		}
+	}
+	if len(lines) > 0 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		_, err = p.Conflicts.Write(lines)
+	}
+	return err
+}
+
+func (p *pass) countKeys(keys []*changedKey) {
+	var result Result
+	for _, key := range keys {
+		switch {
+		case key.state == stateGood:
+			result.UnchangedKeyCount++
+		case !p.needsWrite(key):
+			result.ConflictKeyCount++
+		default:
+			result.RevertedKeyCount++
+			key.addNetChange(&result.NetChange)
+			if key.state == stateConflict {
+				result.OverwrittenKeyCount++
+			}
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.result.addResult(&result)
+	p.ReportProgress(&p.result)
+}

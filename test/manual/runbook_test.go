@@ -39,7 +39,7 @@ func (i incident) waitForSectionOutput(heading, fragment string) (output string)
 
 func TestBadDeployment(t *testing.T) {
 	t.Parallel()
-	for remedy, expected := range map[string][]string{"Repair": {"889", "111"}, "Restore": {"899", "101"}} {
+	for remedy, expected := range map[string][]string{"Revert": {"899", "101"}, "Repair": {"889", "111"}, "Restore": {"899", "101"}} {
 		t.Run(remedy, func(t *testing.T) {
 			i := startIncident(t, 3)
 			since := i.waitForRecoveryPoint("0")
@@ -51,13 +51,13 @@ func TestBadDeployment(t *testing.T) {
 
 			i.runSection("Stop the writes")
 			expectFragments(t, i.runSection("Find the last good time", "account=acct:2", "since="+since, goodTime), `"value":"100"`, `"value":"600"`, " 1000\n")
-			i.runSection(remedy, goodTime)
+			i.runSection(remedy, goodTime, "bad_time="+i.waitForRecoveryPoint("610"))
 			i.sendTransfer("pay:8811", 100)
 			i.sendTransfer("pay:8814", 1)
 			i.expectBalances(expected...)
 			if remedy == "Restore" {
 				discarded, _ := os.ReadFile(filepath.Join(i.Directory, "discarded.jsonl"))
-				expectFragments(t, string(discarded), `"value":"610"`)
+				expectFragments(t, string(discarded), `"value":"610"`, `"id":"pay:8812"`, `"id":"pay:8813"`)
 			}
 		})
 	}

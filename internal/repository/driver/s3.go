@@ -182,6 +182,9 @@ func (s *s3Bucket) Replace(ctx context.Context, name string, data []byte) error 
 			Bucket: &s.bucketName, Key: s.getKey(name), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID, Body: bytes.NewReader(data),
 		})
 	})
+	if getS3ErrorCode(err) == "PreconditionFailed" {
+		return fmt.Errorf("replace %s: the server makes every upload conditional: %w", name, ErrAccessDenied)
+	}
 	return translateS3Error("replace "+name, err)
 }
 

@@ -114,7 +114,7 @@ func (r *record) getCommand(sequence history.Sequence, class uint8) []string {
 	}
 	command := r.ledger.GetTransferCommand(sequence)
 	if first := history.Sequence(r.firstPaddedSequence.Load()); first != 0 && first <= sequence && sequence < first+paddedWriteCount {
-		padding := r.formatKey(scratchPrefix, sequence)
+		padding := r.formatKey(scratchPrefix, "{"+r.ledger.GetJournalKey(sequence)+"}") // Every shard of the transfer keeps a visible effect.
 		command = append(command, "SET", padding, strings.Repeat("p", paddingBytes), "DEL", padding)
 	}
 	return command

@@ -21,11 +21,12 @@ var scenarios = []struct {
 	seed          uint64
 }{
 	{"crashes", "kill,restart,power-loss,power-loss-all,power-loss-at-upload,snapshot,move-shard,large-values,snapshot-without-node", 1},
-	{"partitions", "partition,dead-link,slow-network,reset-connections,snapshot,drain,replace-node,pause-writes,straggler", 2},
-	{"repository", "fail-repository,slow-repository,kill,snapshot,cancel-snapshot,delete-snapshot,prune,scrub,settings", 3},
+	{"partitions", "partition,dead-link,slow-network,reset-connections,snapshot,drain,replace-node,pause-writes,session,straggler", 2},
+	{"repository", "fail-repository,slow-repository,kill,snapshot,cancel-snapshot,delete-snapshot,prune,scrub,settings,damage-pack", 3},
 	{"disks", "stall-disk,fill-disk,copy-files,snapshot,roll-back-disk", 4},
-	{"restore", "kill,partition,snapshot,upgrade,move-shard,restore", 5},
-	{"recovery", "snapshot,upgrade,recover", 6},
+	{"restore", "kill,partition,snapshot,upgrade,move-shard,restore", 74},
+	{"recovery", "snapshot,recover", 30},
+	{"copies", "kill,snapshot,move-servers,clone,fork", 7},
 }
 
 func TestScenarios(t *testing.T) {

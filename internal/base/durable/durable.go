@@ -9,8 +9,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // File is an *os.File or a vfs.File.
@@ -43,6 +41,3 @@ func Rename(oldPath, newPath string) error {
 	}
 	return SyncAndClose(os.Open(filepath.Dir(newPath)))
 }
-
-// MkdirAll is CreateDirectory on the file system of the operating system.
-func MkdirAll(path string, _ os.FileMode) error { return CreateDirectory(vfs.Default, path) }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -158,7 +159,7 @@ func LockAccounts(path string) (io.Closer, error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	directory, err := os.Open(filepath.Dir(path)) // Each edit replaces the file itself.
@@ -186,7 +187,7 @@ func writePrivateFile(path string, data []byte) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/lirawell/stillpoint/internal/base/durable"
@@ -88,7 +89,9 @@ func (d directory) createFile(ctx context.Context, name string) (*fileWriter, er
 }
 
 // CreateDirectory durably creates the directory at the absolute directoryPath, with its parents.
-func CreateDirectory(directoryPath string) error { return durable.MkdirAll(directoryPath, 0o700) }
+func CreateDirectory(directoryPath string) error {
+	return durable.CreateDirectory(vfs.Default, directoryPath)
+}
 
 func (d directory) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	root, err := d.openRoot(ctx)

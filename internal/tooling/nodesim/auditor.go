@@ -26,6 +26,8 @@ type cut struct {
 	isChecked    bool
 }
 
+func compareCutTimes(first, second *cut) int { return first.CutTime.Compare(second.CutTime) }
+
 // auditor reads cuts from the repository alone (P9), and checks them against the clients' records.
 type auditor struct {
 	source *repository.Repository
@@ -155,10 +157,13 @@ func (a *auditor) checkCuts(ctx context.Context, random *rand.Rand) error {
 	if err == nil {
 		_, err = a.readSnapshot(ctx, a.heldID)
 	}
+	if err == nil {
+		err = a.checkFeed(ctx, listed)
+	}
 	if err != nil {
 		return err
 	}
-	for _, c := range slices.SortedFunc(maps.Values(a.cuts), func(first, second *cut) int { return first.CutTime.Compare(second.CutTime) }) {
+	for _, c := range slices.SortedFunc(maps.Values(a.cuts), compareCutTimes) {
 		if c.isChecked {
 			continue
 		}
@@ -170,9 +175,9 @@ func (a *auditor) checkCuts(ctx context.Context, random *rand.Rand) error {
 	return nil
 }
 
-// checkFailedAttempts checks that no object of a FAILED attempt is left.
-func (a *auditor) checkFailedAttempts(ctx context.Context, failedIDs []string) error {
-	return a.source.ListObjects(ctx, "", func(object repository.Object) error {
+// checkFailedAttempts checks that no object of a FAILED attempt is left in series. A cluster deletes nothing in one that it has left.
+func (a *auditor) checkFailedAttempts(ctx context.Context, series string, failedIDs []string) error {
+	return a.source.ListObjects(ctx, series+"-", func(object repository.Object) error {
 		if slices.Contains(failedIDs, object.SnapshotID) {
 			return fmt.Errorf("P3: %s of the FAILED attempt %s is still stored", object.Name, object.SnapshotID)
 		}

@@ -128,3 +128,13 @@ func TestResendWithAnotherOutcomeIsAViolation(t *testing.T) {
 		t.Error("the resend of a declined transfer must get GUARDFAILED, and nothing else")
 	}
 }
+
+func TestWrongFeedIsAViolation(t *testing.T) {
+	const set, deletion, id = `{"type":"set","key":"journal:a:1","value":"v"}` + "\n", `{"type":"delete","key":"old"}` + "\n", `{"type":"transaction","id":"pay:a:1"}` + "\n"
+	before, after := &cut{state: state{"old": "v"}}, &cut{state: state{"journal:a:1": "v"}}
+	for lines, isCorrect := range map[string]bool{set + deletion + id: true, deletion + id: false, set + id: false, set + deletion: false, set + deletion + id + id: false} {
+		if err := checkFeedLines([]byte(lines), before, after); (err == nil) != isCorrect {
+			t.Errorf("the violation is %v for the lines\n%s", err, lines)
+		}
+	}
+}

@@ -113,7 +113,7 @@ func (r *record) resendTransfers(send func(time.Duration, ...string) response, f
 		_, isApplied := final[r.ledger.GetJournalKey(sequence)]
 		isDeclined := write.Outcome == history.OutcomeRejected && (r.rewind == nil || write.SendTime > r.rewind.end)
 		isRefused := write.Class == classTransfer && write.Outcome == history.OutcomeFailed && !write.IsAmbiguous && r.rewind == nil
-		if id := r.getCommand(sequence, classTransfer)[1]; isRefused && send(30*time.Second, "TXN", id, "DEL", id).HasErrorCode("IDCONFLICT") {
+		if id := r.getCommand(sequence, classTransfer)[1]; isRefused && send(30*time.Second, "TXN", id, "IFEXISTS", id, "DEL", id).HasErrorCode("IDCONFLICT") {
 			return fmt.Errorf("transfer %d was refused, but its id has an outcome", sequence)
 		}
 		if isSampled := write.IsAmbiguous || index%sampleInterval == 0; !isSampled || !isApplied && !isDeclined {

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
 )
 
 const (
@@ -72,7 +76,10 @@ func (r *round) run(previous *round, table []action, random *rand.Rand) error {
 	if err := r.check(random); err != nil || r.hasLoss() { // A loss can include the record of an attempt.
 		return err
 	}
-	return retryUntil(cleanupTimeout, func() error { return r.auditor.checkFailedAttempts(r.ctx, r.auditor.failedIDs[earlierFailureCount:]) })
+	return retryUntil(cleanupTimeout, func() error {
+		status, err := callRoute(r.site, snapshot.StatusRoute, admin.Empty{})
+		return cmp.Or(err, r.auditor.checkFailedAttempts(r.ctx, status.Series, r.auditor.failedIDs[earlierFailureCount:]))
+	})
 }
 
 // prepare takes over the state of the previous round, opens the accounts and takes a snapshot.
@@ -109,7 +116,7 @@ func (r *round) openAccounts() error {
 		command = append(command, r.ledger.GetOpenCommand(account)[2:]...)
 	}
 	for key := range r.inherited {
-		if len(r.deletedKeys) < deletedKeyCount {
+		if len(r.deletedKeys) < deletedKeyCount && !strings.HasPrefix(key, workload.JournalPrefix) {
 			command, r.deletedKeys = append(command, "DEL", key), append(r.deletedKeys, key)
 		}
 	}

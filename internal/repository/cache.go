@@ -89,7 +89,8 @@ func (c *Cache[Key, Value]) LoadValue(key Key, load func() (Value, error)) (Valu
 	return value, err
 }
 
-func (c *Cache[Key, Value]) getValue(key Key) (value Value) {
+// GetValue returns the cached value of key, or the zero value.
+func (c *Cache[Key, Value]) GetValue(key Key) (value Value) {
 	if c == nil {
 		return value
 	}

@@ -110,7 +110,7 @@ func (p *packReader) ReadAt(buffer []byte, offset int64) (int, error) {
 func (p *packReader) readCiphertext(offset, length int64) ([]byte, error) {
 	if offset < p.windowOffset || offset+length > p.windowOffset+int64(len(p.window)) {
 		end := p.lastChunk
-		if p.decrypter != nil && p.source.caches.chunks.getValue(chunkKey{p.pack, end}) == nil {
+		if p.decrypter != nil && p.source.caches.chunks.GetValue(chunkKey{p.pack, end}) == nil {
 			end += ageChunkBytes
 		}
 		windowLength := int(max(length, min(end, p.pack.Size)-offset))

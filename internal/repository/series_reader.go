@@ -163,6 +163,8 @@ type Successor struct {
 	Series string
 	// StartTime and EndTime are the times of its first and its newest statement.
 	StartTime, EndTime time.Time
+	// IsFork is true if it starts with EventFork.
+	IsFork bool
 }
 
 // ListSuccessors returns the series of the same cluster that started after series and have a cut, oldest first.
@@ -179,21 +181,23 @@ func (s Selector) ListSuccessors(ctx context.Context, series string) (successors
 		if head.Manifest == nil {
 			continue
 		}
-		startTime, err := s.ReadStartTime(ctx, id)
+		successor, err := s.DescribeStart(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		successors = append(successors, Successor{id, startTime, head.Time})
+		successor.EndTime = head.Time
+		successors = append(successors, successor)
 	}
 	slices.SortFunc(successors, func(a, b Successor) int { return a.StartTime.Compare(b.StartTime) })
 	return successors, nil
 }
 
-// ReadStartTime returns the time of the first history record of series, or zero if it has none.
-func (s Selector) ReadStartTime(ctx context.Context, series string) (time.Time, error) {
+// DescribeStart returns what the first history record of series says. It leaves EndTime zero, and StartTime too without that record.
+func (s Selector) DescribeStart(ctx context.Context, series string) (Successor, error) {
 	first, _, err := s.repository.withoutSignatureChecks().readHistoryRecord(ctx, series, 1)
-	if err != nil || len(first.Events) == 0 {
-		return time.Time{}, ignoreError(err, ErrNotFound)
+	start := Successor{Series: series}
+	for _, event := range first.Events {
+		start.StartTime, start.IsFork = event.Time, start.IsFork || event.Kind == EventFork
 	}
-	return first.Events[len(first.Events)-1].Time, nil
+	return start, ignoreError(err, ErrNotFound)
 }

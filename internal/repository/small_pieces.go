@@ -19,9 +19,16 @@ func (p PieceReader) shareSmallReads(chain []*pieceIterator) {
 	if len(small) < minSmallPieceCount {
 		return
 	}
-	sharing := p
-	sharing.objects.driver = p.caches.smallPieces
+	sharing := p.WithSharedReads(small[0].piece)
 	for _, opened := range small {
 		opened.reader.source = &sharing
 	}
+}
+
+// WithSharedReads returns a reader that uses that block cache if piece is small.
+func (p PieceReader) WithSharedReads(piece Piece) PieceReader {
+	if piece.Length <= maxSmallPieceBytes && p.caches.smallPieces != nil {
+		p.objects.driver = p.caches.smallPieces
+	}
+	return p
 }

@@ -9,25 +9,36 @@ import (
 
 // chainSeeker looks up ascending record keys in consecutive pieces of a chain. It has an iterator for each group of
 // pieces, newest first, and moves one only if no newer group has the key. So it reads each block at most once.
-type chainSeeker []*repository.Iterator
+type chainSeeker struct {
+	ctx    context.Context
+	reader repository.PieceReader
+	groups []*repository.Iterator
+	// unopened has the pieces before groups.
+	unopened []repository.Piece
+}
 
-func (s *Snapshot) newChainSeeker(ctx context.Context, pieces []repository.Piece) (seeker chainSeeker) {
-	for count := 1; len(pieces) > 0; count *= 2 {
-		start := max(0, len(pieces)-count)
-		seeker, pieces = append(seeker, repository.NewPieceReader(s.repository).NewIterator(ctx, pieces[start:])), pieces[:start]
-	}
-	return seeker
+func (s *Snapshot) newChainSeeker(ctx context.Context, pieces []repository.Piece) *chainSeeker {
+	return &chainSeeker{ctx: ctx, reader: repository.NewPieceReader(s.repository), unopened: pieces}
 }
 
 // findRecord returns the iterator that is at recordKey, which may be a tombstone, or nil if no piece has the key.
-func (c chainSeeker) findRecord(recordKey []byte) (*repository.Iterator, error) {
-	for _, group := range c {
-		if group.SeekGE(recordKey) && bytes.Equal(group.Key(), recordKey) {
-			return group, nil
+func (c *chainSeeker) findRecord(recordKey []byte) (*repository.Iterator, error) {
+	for index := 0; index < len(c.groups) || len(c.unopened) > 0; index++ {
+		if index == len(c.groups) {
+			start := max(0, len(c.unopened)-1<<index)
+			c.groups, c.unopened = append(c.groups, c.reader.NewIterator(c.ctx, c.unopened[start:])), c.unopened[:start]
 		}
-		if err := group.Err(); err != nil {
-			return nil, err
+		if found, err := seekRecord(c.groups[index], recordKey); found != nil || err != nil {
+			return found, err
 		}
 	}
 	return nil, nil
+}
+
+// seekRecord moves iterator forward to recordKey, and returns it if it has that key.
+func seekRecord(iterator *repository.Iterator, recordKey []byte) (*repository.Iterator, error) {
+	if iterator.SeekGE(recordKey) && bytes.Equal(iterator.Key(), recordKey) {
+		return iterator, nil
+	}
+	return nil, iterator.Err()
 }

@@ -61,7 +61,11 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 		return plan, nil // A base has no tombstones.
 	}
 	older.scanStart = len(older.shard.Pieces)
-	if options.MayRepeat && !isReversed && !older.isSmall() {
+	if isReversed {
+		return plan, nil
+	}
+	newer.optionalEnd = newer.scanStart
+	if options.MayRepeat && !older.isSmall() {
 		older.optionalEnd = older.scanStart
 		if newer.scanStart < len(newer.shard.Pieces) {
 			// A merged piece also has records from before the older cut, which must not be reported again.
@@ -148,5 +152,13 @@ func (c comparisonPlan) countScannedBytes() int64 {
 }
 
 func (c comparisonPlan) estimateMemoryBytes() int64 {
-	return workerBytes + EstimateScanBytes(c.before.shard) + EstimateScanBytes(c.after.shard)
+	byteCount := int64(workerBytes)
+	mayLookUp := !c.after.scansOnlyNewWrites || len(c.before.unloggedKeys)+len(c.after.unloggedKeys) > 0
+	for _, plan := range []*shardPlan{c.before, c.after} {
+		byteCount += repository.EstimateScanBytes(plan.shard.Pieces[plan.optionalEnd:], scanBufferBytes)
+		for index := 0; index < plan.optionalEnd && mayLookUp; index++ {
+			byteCount += plan.shard.Pieces[index].MemoryBytes
+		}
+	}
+	return byteCount
 }

@@ -122,7 +122,7 @@ type shardReader struct {
 	unloggedKeys [][]byte
 	// scanned, required and optional divide the chain, newest first.
 	scanned            *repository.Iterator
-	required, optional chainSeeker
+	required, optional *chainSeeker
 	// wasWritten is true if the last record that was read is in scanned, or has a committed intent.
 	wasWritten bool
 }
@@ -132,7 +132,7 @@ func (p *shardPlan) newReader(ctx context.Context, slots slotRange) *shardReader
 	return &shardReader{
 		plan: p, unloggedKeys: selectKeys(p.unloggedKeys, slots),
 		resolver: recordResolver{slots: slots, state: &p.state.ShardState, cut: cutReader{ctx, p.snapshot}, resolution: p.resolution},
-		scanned:  repository.NewPieceReader(p.snapshot.repository).NewScanIterator(ctx, pieces[p.scanStart:], upperBound, scanBufferBytes),
+		scanned:  p.snapshot.newPieceReader(pieces[p.scanStart:]).NewScanIterator(ctx, pieces[p.scanStart:], upperBound, scanBufferBytes),
 		required: p.snapshot.newChainSeeker(ctx, pieces[p.optionalEnd:p.scanStart]),
 		optional: p.snapshot.newChainSeeker(ctx, pieces[:p.optionalEnd]),
 	}
@@ -152,11 +152,11 @@ func (s *shardReader) readRecord(recordKey []byte, mustBeKnown bool) (state Reco
 	resolver.moveTo(recordKey)
 	hasEffect := len(resolver.effects) > 0 && bytes.Equal(resolver.effects[0].recordKey, recordKey)
 	isReplaced := hasEffect && resolver.effects[0].effect.Kind != record.EffectIncrement
-	found, err := chainSeeker{s.scanned}.findRecord(recordKey)
+	found, err := seekRecord(s.scanned, recordKey)
 	s.wasWritten = found != nil || hasEffect
 	if found == nil && err == nil && !isReplaced {
 		found, err = s.required.findRecord(recordKey)
-		if found == nil && err == nil && len(s.optional) > 0 {
+		if found == nil && err == nil && s.plan.optionalEnd > 0 {
 			if !mustBeKnown {
 				return RecordState{}, false, nil
 			}

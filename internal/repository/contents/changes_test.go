@@ -116,8 +116,14 @@ func TestChangesEqualTheDifferenceOfFullScans(t *testing.T) {
 				}
 				snapshot, err := OpenManifest(t.Context(), cluster.source, cluster.publishCut())
 				mustSucceed(t, err)
-				snapshot.exactComparisonBytes = 0
-				cuts = append(cuts, scanCut(t, snapshot))
+				scanned := scanCut(t, snapshot)
+				scanned.Snapshot, err = OpenManifest(t.Context(), cluster.source, snapshot.Manifest)
+				mustSucceed(t, err)
+				scanned.exactComparisonBytes = 0
+				if index > 0 {
+					scanned.FollowCut(cuts[index-1].Snapshot)
+				}
+				cuts = append(cuts, scanned)
 				everyKey, previous := regexp.MustCompile(""), cuts[max(index-1, 0)]
 				expectChanges(t, previous, cuts[index], ChangeOptions{EndSlot: base.SlotCount, IncludesIDs: true, MayRepeat: true}, everyKey)
 				for range 3 {
@@ -186,6 +192,7 @@ func BenchmarkFeed(b *testing.B) {
 				before := mustOpen(b, cached, ids[size.chainLength])
 				for index, id := range ids[size.chainLength+1:] {
 					after := mustOpen(b, cached, id)
+					after.FollowCut(before)
 					mustSucceed(b, WriteFeedLines(b.Context(), before, after, ChangeOptions{}, io.Discard))
 					if before = after; index == 0 {
 						store.readCount.Store(0)

@@ -1,9 +1,9 @@
 package contents
 
 import (
-	"bytes"
 	"context"
-	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -59,31 +59,23 @@ func (s *Snapshot) AnswerQuery(ctx context.Context, query Query) ([]StoredRecord
 	return []StoredRecord{{kind, data}}, nil
 }
 
-func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shard) (records []StoredRecord, err error) {
-	firstSlot, byteCount := s.getSlotRange(shard.ID).start, int64(0)
-	upperBound, dueKeysKey := record.AppendKey(nil, firstSlot, record.KindValue, nil), record.AppendDueKeysKey(nil, firstSlot)
-	iterator := repository.NewPieceReader(s.repository).NewLookupIterator(ctx, shard.Pieces)
-	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
-		slot, kind, name, err := record.ParseKey(iterator.Key())
-		switch {
-		case err != nil || iterator.IsTombstone():
-		case slot != firstSlot:
-			err = fmt.Errorf("a record of slot %d precedes the first slot %d: %w", slot, firstSlot, base.ErrCorrupt)
-		case kind == record.KindHeader && len(name) > 0:
-			err = fmt.Errorf("the header has a name of %d bytes: %w", len(name), base.ErrCorrupt)
-		case byteCount > maxIntentBytes:
-			err = fmt.Errorf("the votes of the shard exceed the limit of %d bytes", maxIntentBytes)
-		case kind == record.KindHeader && shard.ClockMillis != 0:
-			var header record.Header
-			header, err = record.DecodeHeader(iterator.Value())
-			header.ClockMillis = max(header.ClockMillis, shard.ClockMillis)
-			records = append(records, StoredRecord{kind, record.AppendHeader(nil, header)})
-		case kind == record.KindHeader || kind == record.KindIntent || bytes.Equal(iterator.Key(), dueKeysKey):
-			records, byteCount = append(records, StoredRecord{kind, bytes.Clone(iterator.Value())}), byteCount+int64(len(iterator.Key())+len(iterator.Value()))
-		}
-		if err != nil {
-			return nil, err
-		}
+func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shard) ([]StoredRecord, error) {
+	recordsByKey, err := s.readShardRecords(ctx, shard)
+	if err != nil {
+		return nil, err
 	}
-	return records, iterator.Err()
+	records := make([]StoredRecord, 0, len(recordsByKey))
+	for _, key := range slices.Sorted(maps.Keys(recordsByKey)) {
+		stored := StoredRecord{record.Kind(key[record.PrefixLength-1]), recordsByKey[key]}
+		if stored.Kind == record.KindHeader && shard.ClockMillis != 0 {
+			header, err := record.DecodeHeader(stored.Data)
+			if err != nil {
+				return nil, err
+			}
+			header.ClockMillis = max(header.ClockMillis, shard.ClockMillis)
+			stored.Data = record.AppendHeader(nil, header)
+		}
+		records = append(records, stored)
+	}
+	return records, nil
 }

@@ -37,6 +37,8 @@ type Snapshot struct {
 	states             []lazyValue[*record.ShardState]
 	pendingStates      *repository.Cache[base.ShardID, *pendingState]
 	grantedIDs         lazyValue[[][]byte]
+	// shardRecords and inheritedRecords are nil without FollowCut. Their keys are the last pieces of chains.
+	shardRecords, inheritedRecords *repository.Cache[repository.Piece, shardRecords]
 	// exactComparisonBytes is the constant of that name, except in tests.
 	exactComparisonBytes int64
 	// format1Shards has all shards of format 1, whose tables can only be read whole.

@@ -56,7 +56,7 @@ func (s *Snapshot) findStagedCommits(ctx context.Context, chain []repository.Pie
 		return nil, err
 	}
 	recordKeys := map[string][]byte{}
-	records := bucketReader{seekers: map[string]chainSeeker{}, newSeeker: func() chainSeeker { return s.newChainSeeker(ctx, chain) }}
+	records := bucketReader{seekers: map[string]*chainSeeker{}, newSeeker: func() *chainSeeker { return s.newChainSeeker(ctx, chain) }}
 	for _, key := range grantedIDs {
 		id := key[record.PrefixLength:]
 		slot := base.ComputeSlot(id)
@@ -77,8 +77,8 @@ func (s *Snapshot) findStagedCommits(ctx context.Context, chain []repository.Pie
 
 // bucketReader is a record.Getter for transaction records whose keys ascend within each bucket.
 type bucketReader struct {
-	seekers   map[string]chainSeeker
-	newSeeker func() chainSeeker
+	seekers   map[string]*chainSeeker
+	newSeeker func() *chainSeeker
 }
 
 func (b bucketReader) Get(recordKey []byte) ([]byte, bool, error) {

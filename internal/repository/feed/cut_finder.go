@@ -62,14 +62,31 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 		if next, err := c.reader.ReadCut(ctx); next != nil || err != nil {
 			return next, err
 		}
-		c.Warn(fmt.Sprintf("the cluster has left series %s, and the feed continues in series %s", c.reader.Series, successor))
-		c.reader, c.hasReadNotice = repository.NewSeriesReader(c.Source, successor, c.position), false
+		c.enterSeries(successor)
 	}
+}
+
+func (c *cutFinder) enterSeries(series string) {
+	c.Warn(fmt.Sprintf("the cluster has left series %s, and the feed continues in series %s", c.reader.Series, series))
+	c.reader, c.hasReadNotice = repository.NewSeriesReader(c.Source, series, c.position), false
+}
+
+// skipCutOfCopy returns next, unless another cluster took it after the chosen series had branched off. It then returns the first cut of that series.
+func (c *cutFinder) skipCutOfCopy(ctx context.Context, next *repository.Manifest) (*repository.Manifest, error) {
+	if c.Series == "" || c.Series == c.reader.Series || c.Series == next.GetClusterID() {
+		return next, nil
+	}
+	start, err := repository.NewSelector(c.Source).DescribeStart(ctx, c.Series)
+	if err != nil || !start.StartTime.After(c.position.CutTime) || !next.CutTime.After(start.StartTime) {
+		return next, err
+	}
+	c.enterSeries(c.Series)
+	return c.searchCut(ctx)
 }
 
 // selectSuccessor returns the series in which the cluster of the current one has continued, or "".
 func (c *cutFinder) selectSuccessor(ctx context.Context) (string, error) {
-	if c.Series == c.reader.Series {
+	if c.To != nil && c.Series == c.reader.Series {
 		return "", nil
 	}
 	successors, err := repository.NewSelector(c.Source).ListSuccessors(ctx, c.reader.Series)
@@ -80,8 +97,8 @@ func (c *cutFinder) selectSuccessor(ctx context.Context) (string, error) {
 	if err != nil || len(successors) == 0 {
 		return "", err
 	}
-	if c.Series != "" {
-		return selectNextSeries(successors, c.Series), nil
+	if series := selectNextSeries(successors, c.Series); series != "" {
+		return series, nil
 	}
 	// A copy of a running cluster starts a series too.
 	first := successors[0]
@@ -97,7 +114,12 @@ func (c *cutFinder) selectSuccessor(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	overlapsNext := len(successors) > 1 && successors[1].StartTime.Before(first.EndTime)
-	if overlapsNext || first.StartTime.Before(c.reader.LastTime) {
+	overlapsCurrent := first.StartTime.Before(c.reader.LastTime)
+	if overlapsCurrent && c.Series == c.reader.Series {
+		c.isCopy[first.Series] = true
+		return "", nil
+	}
+	if overlapsNext || overlapsCurrent {
 		return "", fmt.Errorf("%w: copies of the cluster have written at the same time; choose series %s or a later one, such as %s, with --source-cluster",
 			repository.ErrAmbiguous, c.reader.Series, first.Series)
 	}
@@ -118,11 +140,11 @@ func selectNextSeries(successors []repository.Successor, target string) string {
 // hasSeriesEnded reports whether the cluster that started the current series has itself started successor, or has
 // stopped claiming its incarnation.
 func (c *cutFinder) hasSeriesEnded(ctx context.Context, successor repository.Successor) (bool, error) {
-	startTime, err := repository.NewSelector(c.Source).ReadStartTime(ctx, c.reader.Series)
+	start, err := repository.NewSelector(c.Source).DescribeStart(ctx, c.reader.Series)
 	if err != nil {
 		return false, err
 	}
-	return c.registers.HasLeftSeries(ctx, startTime, successor.EndTime)
+	return c.registers.HasLeftSeries(ctx, start.StartTime, successor.EndTime, successor.IsFork)
 }
 
 // checkLocation fails if the cluster has moved to another repository while the feed ran. A notice that the feed finds at

@@ -49,7 +49,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if options.To != nil {
 		options.Series = options.To.GetSeries()
 	}
-	before, err := openCompleteCut(ctx, fromSource, options.From)
+	before, err := openCompleteCut(ctx, fromSource, options.From, nil)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		}
 		var after *contents.Snapshot
 		if err == nil {
-			after, err = openCompleteCut(ctx, source, *next)
+			after, err = openCompleteCut(ctx, source, *next, before)
 		}
 		if err == nil {
 			err = contents.WriteFeedLines(ctx, before, after, options.Changes, output)
@@ -77,11 +77,15 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	return nil
 }
 
-func openCompleteCut(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*contents.Snapshot, error) {
+func openCompleteCut(ctx context.Context, source *repository.Repository, manifest repository.Manifest, previous *contents.Snapshot) (*contents.Snapshot, error) {
 	if manifest.IsPartial() {
 		return nil, fmt.Errorf("%s is PARTIAL: %w", manifest.ID, repository.ErrPartial)
 	}
-	return contents.OpenManifest(ctx, source, manifest)
+	opened, err := contents.OpenManifest(ctx, source, manifest)
+	if err == nil {
+		opened.FollowCut(previous)
+	}
+	return opened, err
 }
 
 // explainError adds ErrPositionExpired to err if an object is missing because position has expired since it was opened.
@@ -105,6 +109,9 @@ func (c *cutFinder) waitForCut(ctx context.Context) (next *repository.Manifest, 
 		if next == nil && err == nil && isCheckDue {
 			next, err = c.searchCut(ctx)
 			c.checkTime = time.Now()
+		}
+		if next != nil && err == nil {
+			next, err = c.skipCutOfCopy(ctx, next)
 		}
 		switch {
 		case err != nil:

@@ -12,9 +12,9 @@ func (c *Client) GetReaderStore(location, clusterID string) Store {
 	return Store{client: c, location: location, clusterID: clusterID, timeout: Timeout}
 }
 
-// HasLeftSeries reports whether the cluster that started a series at startTime has also written the next one, at
-// nextWriteTime, or else claims no incarnations any more. A copy writes only in a scope of its own.
-func (s Store) HasLeftSeries(ctx context.Context, startTime, nextWriteTime time.Time) (bool, error) {
+// HasLeftSeries reports whether the cluster that started a series at startTime has also written the next one, at nextWriteTime,
+// or else claims no incarnations any more. A copy writes only in a scope of its own, and its first series is a fork.
+func (s Store) HasLeftSeries(ctx context.Context, startTime, nextWriteTime time.Time, isNextAFork bool) (bool, error) {
 	prefix := s.getPrefix() + "registers/incarnation-"
 	var scopeNumber, nextScopeNumber int64
 	err := s.runSession(ctx, func(s session) error {
@@ -30,7 +30,7 @@ func (s Store) HasLeftSeries(ctx context.Context, startTime, nextWriteTime time.
 			return nil
 		})
 	})
-	if err != nil || scopeNumber == nextScopeNumber {
+	if err != nil || scopeNumber == nextScopeNumber && !isNextAFork {
 		return err == nil, err
 	}
 	s.scope = Scope{CopyTime: time.UnixMicro(scopeNumber)}

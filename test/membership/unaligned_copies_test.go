@@ -124,7 +124,9 @@ func TestVolumeSnapshotsWithoutALaterRecordGetOneRedo(t *testing.T) {
 			if err := checkAtomicity(t, u.Cluster, u.keys...); (err != nil) != isPartial || !report.IsLate || (len(report.Transactions) == 1) != isPartial {
 				t.Errorf("atomicity error = %v and report = %+v, expected a late redo, and a partial transaction: %t", err, report, isPartial)
 			}
-			expectCut(t, u.Cluster, isPartial)
+			if expectCut(t, u.Cluster, isPartial); report.UnlistedUntil.IsZero() == isPartial {
+				t.Errorf("unlisted_until = %v, expected a time: %t", report.UnlistedUntil, isPartial)
+			}
 			if last := mustReadLastReport(t, u.Cluster); !last.CopyStartTime.Equal(report.CopyStartTime) {
 				t.Errorf("a redo started at %v, expected none after that at %v", last.CopyStartTime, report.CopyStartTime)
 			}

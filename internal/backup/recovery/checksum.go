@@ -102,7 +102,8 @@ func (r *Report) applyVerdict(current *topology.Topology, isWhole bool) system.U
 		}
 		return system.Update{Deletes: []string{topology.UncheckedShardsKey, topology.NonzeroChecksumKey}}
 	}
-	if len(unchecked) > 0 && !r.NeedsRepair() {
+	// A late redo does not find the lost parts below a watermark that later transactions have raised.
+	if mayOmitTransactions := r.IsLate || !r.NeedsRepair(); mayOmitTransactions && len(unchecked) > 0 {
 		r.UnlistedUntil = fault.Now().UTC()
 	}
 	refusing := current.ListRefusingShards()

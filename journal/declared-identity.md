@@ -36,6 +36,10 @@ is no peer of the coordinator is covered only as of its last report, about 20 s 
 
 **The first coordinator after a start from copies skips 65,536 topology versions.** A disk that was copied later can otherwise have the same version of another history.
 
+**Copies of a running cluster continue from the latest copy of each shard.** Each copy but the last is outdated, so in 0.2.1 a majority quarantined itself. Keeping just a majority is not
+possible for all groups at once, since a node is the oldest in one and needed in another. Instead, a declared copy overlooks what other copies have seen of it, and a replica does not campaign until it has every
+entry that any copy has committed. That requirement is not stored: if a node restarts before it has caught up, a later copy can stop as diverged.
+
 **An acceptance starts the check of transactions only if it was given in advance, or the disk is behind.** At first every acceptance did. An intact node whose peers were gone then served nothing, because that check needs a coordinator.
 
 ## Costs
@@ -44,12 +48,14 @@ is no peer of the coordinator is covered only as of its last report, about 20 s 
 |---|---|---|
 | A bare majority starts after a crash of all nodes | No wait | 12.5 s for the observation |
 | A node starts at a new peer address | No wait | 30 s |
-| All nodes start after a crash | Records at once | No records for 12.5 s, so a rollback within that time leaves no trace in the repository |
+| All nodes start after a crash | Records at once | Only absences are recorded for 12.5 s, so a rollback of all disks within that time leaves no trace |
 
-The change removed 2,795 lines of non-test code under `internal/` and added 1,862.
+The first commit removed 2,795 lines of non-test code under `internal/` and added 1,862.
 
 ## What failed
 
 - A node without all its peers waited for an observation that nothing had started. The scripted tests passed, because they supply its result. Real processes and the whole-node simulation both found it.
 - Peers switched to the address of a clone while its original was restarting, and stayed there. The original registered before it had announced its address. They now keep probing the listed address.
 - An accepted disk was behind again after a restart that preceded its first log write. It now stores the position that was given up.
+- An accepted old clone wrote its starts over the records of its stopped original, which then looked rolled back. It now writes none until its cluster holds an incarnation.
+- The observation left a gap in the records ([bug 1012](bugs/1012-rollback-during-the-observation.md)), and disks of 0.1 skipped them ([bug 1013](bugs/1013-rollback-to-before-an-upgrade.md)).

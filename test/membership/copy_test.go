@@ -21,7 +21,7 @@ const outdatedCopyMessage = "the data directory is an outdated copy"
 // cloneVolume has the effect of a copy below the file system.
 func cloneVolume(source, target *devcluster.Node) error {
 	return errors.Join(os.RemoveAll(target.DataDirectory), os.CopyFS(target.DataDirectory, os.DirFS(source.DataDirectory)),
-		os.Remove(filepath.Join(target.DataDirectory, "current", "origin")))
+		os.RemoveAll(filepath.Join(target.DataDirectory, "current", "origin")))
 }
 
 func countLogSegments(t *testing.T, node *devcluster.Node) int {
@@ -207,20 +207,72 @@ func TestForkWithALaterDiskStaysApartFromProduction(t *testing.T) {
 	production.expectKeys("production")
 }
 
-func TestForkRebuildsTheNodeOfAnEarlierCopy(t *testing.T) {
+// copyRunningVolumes returns servers with copies of the disks. The keys have the value "last" only in the last one.
+func (r rollback) copyRunningVolumes() rollback {
+	copies := rollback{Cluster: createStoppedServers(r.t, len(r.Nodes())), t: r.t}
+	for index, node := range r.Nodes() {
+		r.writeKeys([]string{"first", "second", "last"}[index])
+		time.Sleep(1500 * time.Millisecond) // Each follower logs that the writes are committed.
+		node.Pause()
+		r.Must(cloneVolume(node, copies.Nodes()[index]))
+		node.Resume()
+	}
+	r.writeKeys("production")
+	return copies
+}
+
+func TestCopiesOfARunningClusterServeTheLatestState(t *testing.T) {
 	t.Parallel()
 	production, _ := startProduction(t, 3)
-	fork := production.createFork(3)
-	production.expectReturn("production")
-	production.writeKeys("later")
-	production.KillNodes()
-	for index, node := range fork.Nodes()[:2] {
-		production.forkVolume(production.Nodes()[index], node)
+	copies := production.copyRunningVolumes()
+	fork := copies.createFork(3)
+	fork.expectReturn("last")
+	fork.writeKeys("test")
+	production.expectKeys("production")
+
+	// The fork's own writes expose a second start from the same copy.
+	fork.Nodes()[0].Kill()
+	fork.forkVolume(copies.Nodes()[0], fork.Nodes()[0])
+	fork.Must(fork.StartNodes())
+	waitUntilReplaced(t, fork.Cluster, 1, 3)
+	fork.expectKeys("test")
+	fork.KillNodes()
+
+	for index, node := range production.Nodes() {
+		production.Must(errors.Join(node.Terminate(), cloneVolume(copies.Nodes()[index], node)))
 	}
-	production.Must(errors.Join(production.StartNodes(), fork.StartNodes()))
-	waitUntilReplaced(t, fork.Cluster, 3, 3)
-	fork.expectKeys("later")
-	production.expectReturn("later")
+	production.Must(production.StartNodes())
+	for _, node := range production.Nodes() {
+		waitForLog(t, node, "were rolled back together")
+	}
+	// The two earlier copies are a majority.
+	production.acceptDisks(production.Nodes()[:2]...)
+	time.Sleep(2 * time.Second)
+	production.acceptDisks(production.Nodes()[2])
+	production.expectReturn("last")
+}
+
+// An outdated clone in another network differs from this only in that it leaves the original's disks in place.
+func TestAcceptedOldCopiesLeaveTheRecordsToTheOriginal(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	pair := r.Nodes()[:2]
+	restoreOldVolumes := r.saveVolumes(pair...)
+	r.expectReturn("old")
+	r.writeKeys("new")
+	series := getSeries(r.MustCreateSnapshot())
+	for _, node := range r.Nodes() {
+		r.Must(node.Terminate())
+	}
+	restoreCurrentVolumes := r.saveVolumes(pair...)
+	restoreOldVolumes()
+	r.acceptDisks(pair...)
+	startNodes(r.Cluster, pair...)
+	r.expectKeys("old")
+	r.MustCreateSnapshot()
+	restoreCurrentVolumes()
+	r.expectReturn("new")
+	r.expectSeries(series)
 }
 
 // The clone has the last state of its original, and all of its flags but the addresses.

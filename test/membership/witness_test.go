@@ -123,6 +123,15 @@ func TestRecordOfASilentPeerExposesARolledBackVolume(t *testing.T) {
 	r.expectWaitForHolder()
 }
 
+func TestRollbackIsExposedRightAfterARestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	r.KillNodes()
+	r.Must(r.StartNodes())
+	r.rollBackRunningVolume(3 * time.Second)
+	r.expectWaitForHolder()
+}
+
 // No node starts, stops or misses a peer between the volume snapshots and the crash of all nodes.
 func TestPeriodicRecordsExposeOldVolumesOfAHealthyCluster(t *testing.T) {
 	t.Parallel()

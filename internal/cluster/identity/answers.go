@@ -53,6 +53,9 @@ type checkResponse struct {
 	// mayWriteRecords. Both need base.FeatureStartClaims.
 	Start           witness.Claim `json:",omitzero"`
 	MayWriteRecords bool          `json:",omitzero"`
+	// IsDeclaredCopy is set if the callee has started as a fork or was accepted while behind, and has not heard from
+	// the caller since. It needs that feature or a fork.
+	IsDeclaredCopy bool `json:",omitzero"`
 
 	// isQuarantined is set by the caller for a result of quarantineMethod.
 	isQuarantined bool
@@ -99,6 +102,9 @@ func (c *checker) handleCheck(_ context.Context, from base.NodeID, request check
 	response.IsBehind, response.IsReadingRecord = ownAnswer == answerBehind, ownAnswer == answerUnchecked
 	if current.ClusterVersion.Supports(base.FeatureStartClaims) {
 		response.Start, response.MayWriteRecords = c.claims.getClaims().Peers[from], c.recorder.mayWriteRecords()
+	}
+	if copied := c.copiedSequences.Load(); copied != nil {
+		response.IsDeclaredCopy = (*copied)[from] == response.SeenSequence
 	}
 	if current.GetShard(topology.SystemShard).FindReplica(c.GetID()) != 0 {
 		// The record only adds to what the log has, so a damaged replica does not silence the witness.

@@ -43,6 +43,8 @@ type checker struct {
 
 	// ownAnswer holds an answer, which is answerNone until the log is open.
 	ownAnswer atomic.Uint32
+	// copiedSequences holds what the log had seen of other nodes when it became a declared copy.
+	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
 	// waitErr describes the current wait.
 	waitErr atomic.Pointer[error]
 	// warnings limits the log messages of each reason.
@@ -59,12 +61,18 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	if err != nil {
 		return fmt.Errorf("load the claims: %w", err)
 	}
-	stored, history := c.claims.getClaims(), c.Host.GetHistory()
+	stored := c.claims.getClaims()
+	c.Host.AbandonSequences(stored.CopiedSequence)
+	history := c.Host.GetHistory()
 	c.openTime, c.start = time.Now(), newStart(disk{
-		self: c.GetID(), history: history, contacts: c.Host.GetContacts(),
+		self: c.GetID(), history: history, contacts: c.Host.GetContacts(), isNewNode: c.Identity.ClusterID == "",
 		claim: stored.Own, isClaimPending: stored.IsPending, isClaimLost: isClaimLost, abandonedSequence: stored.AbandonedSequence,
-		isCopy: isCopy || isClaimLost, isBehind: stored.BehindSequence != 0 && stored.BehindSequence >= history.Durable,
+		isNewFork: c.Identity.ForkClusterID != "" && isCopy && stored.CopiedSequence == 0,
+		isCopy:    isCopy || isClaimLost, isBehind: stored.BehindSequence != 0 && stored.BehindSequence >= history.Durable,
 	})
+	if c.start.isNewFork {
+		c.copiedSequences.Store(new(c.Host.ListSeenSequences()))
+	}
 	c.isAcceptedInAdvance = hasAcceptance(c.Config.Directory)
 	if fault.Inject("identity.move_delay") != nil {
 		c.start.remainingDelay = maxRoundCredit
@@ -96,6 +104,7 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 			}
 		}
 		c.start.beginRound(c.describeCircumstances())
+		c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
 		pending, err := c.executeActions(ctx)
 		if err != nil || pending.reason == "" {
 			return err
@@ -134,7 +143,7 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 				return next, nil
 			}
 		case admit:
-			return wait{}, c.admitProcess()
+			return wait{}, c.admitProcess(ctx)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return wait{}, err
@@ -176,14 +185,19 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
 }
 
-func (c *checker) admitProcess() error {
+func (c *checker) admitProcess(ctx context.Context) error {
 	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
 		c.HasCopiedDisk.Store(true)
 		if err := c.handleCopy(c.start.hasFinalState && !c.start.isBehind); err != nil {
 			return err
 		}
 	}
-	if err := c.claims.markAsAdmitted(c.start.abandonedSequence); err != nil {
+	if c.start.isAmongCopies() {
+		if err := c.joinLaterCopies(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.claims.markAsAdmitted(c.start.abandonedSequence, c.start.isBehind); err != nil {
 		return err
 	}
 	discardAcceptance(c.Config.Directory)
@@ -211,6 +225,9 @@ func callNodes[Result any](nodes []base.NodeID, call func(base.NodeID) (Result, 
 func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []base.NodeID) error {
 	current := c.GetTopology()
 	records, errs := callNodes(nodes, func(id base.NodeID) (witness.Record, error) {
+		if id == c.GetID() {
+			return c.recorder.readOwnRecord(ctx, store)
+		}
 		if node := current.GetNode(id); node != nil {
 			return store.ReadRecord(ctx, node.Token)
 		}

@@ -30,8 +30,12 @@ type storedClaims struct {
 	// BehindSequence is the end of a log that was found to be behind the records, or 0.
 	BehindSequence uint64 `json:"behind_sequence,omitempty"`
 	// AbandonedSequence is the highest sequence in the records that an operator has given up.
-	AbandonedSequence uint64                        `json:"abandoned_sequence,omitempty"`
-	Peers             map[base.NodeID]witness.Claim `json:"peers,omitempty"`
+	AbandonedSequence uint64 `json:"abandoned_sequence,omitempty"`
+	// CopiedSequence is the highest one that the later copies of other disks may have seen.
+	CopiedSequence uint64 `json:"copied_sequence,omitempty"`
+	// NeedsIncarnation is set from the acceptance of a disk that is behind until its cluster has held the incarnation.
+	NeedsIncarnation bool                          `json:"needs_incarnation,omitempty"`
+	Peers            map[base.NodeID]witness.Claim `json:"peers,omitempty"`
 }
 
 // claimStore keeps storedClaims in the data directory. It is safe for concurrent use.
@@ -105,9 +109,20 @@ func (s *claimStore) markAsBehind(sequence uint64) error {
 	})
 }
 
-func (s *claimStore) markAsAdmitted(abandonedSequence uint64) error {
+func (s *claimStore) markAsAdmitted(abandonedSequence uint64, wasBehind bool) error {
 	return s.updateClaims(func(claims *storedClaims) bool {
 		claims.IsPending, claims.BehindSequence, claims.AbandonedSequence = false, 0, abandonedSequence
+		claims.NeedsIncarnation = claims.NeedsIncarnation || wasBehind
+		return true
+	})
+}
+
+func (s *claimStore) markAsOwner() error {
+	if !s.getClaims().NeedsIncarnation {
+		return nil
+	}
+	return s.updateClaims(func(claims *storedClaims) bool {
+		claims.NeedsIncarnation = false
 		return true
 	})
 }

@@ -1,10 +1,13 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -40,10 +43,15 @@ func (r *recorder) getStore() witness.Store { return r.Witness.GetStore(r.GetTop
 // mayWriteRecords reports whether the records are known not to belong to another running copy of the cluster.
 func (r *recorder) mayWriteRecords() bool {
 	current := r.GetTopology()
-	if !current.ClusterVersion.Supports(base.FeatureStartClaims) {
+	switch {
+	case r.Witness.IsOwner(current):
+		return true
+	case r.claims.getClaims().NeedsIncarnation:
+		return false // They may belong to a stopped original with later disks.
+	case !current.ClusterVersion.Supports(base.FeatureStartClaims):
 		return true // No peer can tell a starting node that the running cluster is its own.
 	}
-	return r.Witness.IsOwner(current) || r.permittedStoreID.Load() == r.getStore().GetID()
+	return r.permittedStoreID.Load() == r.getStore().GetID()
 }
 
 func (r *recorder) permitWrites(store witness.Store) { r.permittedStoreID.Store(store.GetID()) }
@@ -75,7 +83,28 @@ func (r *recorder) buildRecord() witness.Record {
 	}
 }
 
-func (r *recorder) writeProgress(store witness.Store) error {
+// getRunRecordName names the record of a process that loses a peer before mayWriteRecords holds. Only a disk from
+// that very run has the token, so the record of a clone cannot affect its original.
+func (r *recorder) getRunRecordName() string {
+	return "runs/" + r.claims.getClaims().Own.Token + "/record"
+}
+
+func (r *recorder) readOwnRecord(ctx context.Context, store witness.Store) (witness.Record, error) {
+	var runRecord witness.Record
+	var runRead errgroup.Group
+	if r.claims.getClaims().Own.Token != "" {
+		runRead.Go(func() (err error) {
+			runRecord, err = store.ReadRecord(ctx, r.getRunRecordName())
+			return err
+		})
+	}
+	record, err := store.ReadRecord(ctx, r.Identity.Token)
+	err = cmp.Or(err, runRead.Wait())
+	record.Sequence = max(record.Sequence, runRecord.Sequence)
+	return record, err
+}
+
+func (r *recorder) writeProgress(store witness.Store, name string) error {
 	record := r.buildRecord()
 	if r.isCoordinator() {
 		// Every starting node reads the records of the voters.
@@ -84,37 +113,58 @@ func (r *recorder) writeProgress(store witness.Store) error {
 			record.SeenSequences[node.ID] = max(record.SeenSequences[node.ID], reported)
 		}
 	}
-	return store.WriteRecord(r.Context, r.Identity.Token, record)
+	return store.WriteRecord(r.Context, name, record)
 }
 
-func (r *recorder) listAbsentPeers() []base.NodeID {
+func (r *recorder) listLostContacts() []base.NodeID {
 	contacts := r.Host.GetContacts().Nodes
-	isAbsent := func(node base.NodeID) bool { return !slices.Contains(contacts, node) || !r.Host.IsPeerUp(node) }
-	return filterNodes(listWitnesses(r.GetTopology(), r.GetID()).peers, isAbsent)
+	return filterNodes(listWitnesses(r.GetTopology(), r.GetID()).peers, func(node base.NodeID) bool { return !slices.Contains(contacts, node) })
+}
+
+// listAbsentPeers includes those of the last contact of a node that is cut off.
+func (r *recorder) listAbsentPeers() []base.NodeID {
+	downPeers := filterNodes(listWitnesses(r.GetTopology(), r.GetID()).peers, func(node base.NodeID) bool { return !r.Host.IsPeerUp(node) })
+	return mergeNodes(downPeers, r.listLostContacts())
+}
+
+// selectRecordName returns the record that the node must keep current now, or "". Without hasReadRecords the disk
+// may be outdated, so an observation would prove nothing.
+func (r *recorder) selectRecordName(hasReadRecords bool) string {
+	if r.GetTopology().RepositoryURL == "" {
+		return ""
+	}
+	if r.mayWriteRecords() {
+		_ = r.claims.markAsOwner() // The next call repeats it.
+		return r.Identity.Token
+	}
+	if hasReadRecords {
+		r.startObservation()
+	}
+	if len(r.listLostContacts()) == 0 {
+		return ""
+	}
+	return r.getRunRecordName()
 }
 
 // recordProgress keeps the record of an admitted process current. The node's context must end only after the log has closed.
-func (r *recorder) recordProgress() {
+func (r *recorder) recordProgress(hasReadRecords bool) {
 	var recordedAbsences []base.NodeID
-	var recordedStoreID string
+	var recordedID string
 	var writeTime, recordedPeriod time.Time
 	for syncutil.Sleep(r.Context, contactCheckInterval) == nil {
-		if r.GetTopology().RepositoryURL == "" {
-			continue
-		}
-		if !r.mayWriteRecords() {
-			r.startObservation()
+		name := r.selectRecordName(hasReadRecords)
+		if name == "" {
 			continue
 		}
 		store, absences, period := r.getStore(), r.listAbsentPeers(), fault.Now().Truncate(periodicRecordInterval)
 		hasNewAbsence := slices.ContainsFunc(absences, func(node base.NodeID) bool { return !slices.Contains(recordedAbsences, node) })
-		isStale := len(absences) > 0 || store.GetID() != recordedStoreID || !period.Equal(recordedPeriod)
+		isStale := len(absences) > 0 || store.GetID()+name != recordedID || !period.Equal(recordedPeriod)
 		isRetryDue := isStale && time.Since(writeTime) >= absenceRecordInterval
 		isRenewalDue := r.isCoordinator() && time.Since(writeTime) >= witness.ClaimInterval
 		recordedAbsences = absences
 		if hasNewAbsence || isRetryDue || isRenewalDue {
-			if r.writeProgress(store) == nil {
-				recordedStoreID, recordedPeriod = store.GetID(), period
+			if r.writeProgress(store, name) == nil {
+				recordedID, recordedPeriod = store.GetID()+name, period
 			}
 			writeTime = time.Now()
 		}

@@ -48,7 +48,11 @@ type disk struct {
 	isClaimPending, isClaimLost bool
 	// isCopy is the result of rollback.CheckOrigin.
 	isCopy bool
-	// isBehind is set once a record in the repository has shown a later state of the node.
+	// isNewNode is set if this process has joined the cluster.
+	isNewNode bool
+	// isNewFork is set from `node fork` until the first admission.
+	isNewFork bool
+	// isBehind is set once a record in the repository, or the disk of a peer that is a copy too, has shown a later state of the node.
 	isBehind bool
 	// abandonedSequence is that of storedClaims. While isBehind is set, it is what an acceptance would give up.
 	abandonedSequence uint64
@@ -81,6 +85,8 @@ type start struct {
 	ownRecord    witness.Record
 	// hasFinalState is set if ownRecord shows that the node stopped with exactly the disk's state.
 	hasFinalState bool
+	// hasLaterCopy is set once a witness whose disk is a copy too has seen a later state of the node.
+	hasLaterCopy bool
 	// remainingDelay is the part of moveDelay that no quorum has covered. lastQuorumTime is on the scale of elapsed.
 	remainingDelay, lastQuorumTime time.Duration
 	// acceptanceNumber is nonzero once an operator has accepted the disk. It is the lowest number of the next claim.
@@ -118,15 +124,24 @@ func (s *start) getOwnAnswer() answer {
 	return answerIntact
 }
 
-func (s *start) mayHaveRecord() bool { return s.hasRepository && s.contacts.IsRecorded }
+func (s *start) mayHaveRecord() bool { return s.hasRepository && !s.isNewNode }
 
 // handleResponse compares the disk with what the witness node has seen.
 func (s *start) handleResponse(node base.NodeID, response checkResponse) error {
-	// A peer that was intact and has stopped since has still seen nothing that the disk lacks.
-	if given := response.getAnswer(); given != answerNone || s.answers[node] != answerIntact {
+	objection := errors.Join(s.history.Check(response.SeenSequence), s.history.Check(response.RecordedSequence), s.checkClaim(response.Start))
+	// Of the copies of a running cluster, each but the last is outdated, so their rebuild would leave no majority.
+	if objection != nil && (response.IsBehind || response.IsDeclaredCopy) {
+		objection, s.isBehind, s.hasLaterCopy = nil, !s.isNewFork, true
+	}
+	switch given := response.getAnswer(); {
+	case response.IsDeclaredCopy && s.isBehind:
+		s.answers[node] = answerRolledBack
+	case given == answerNone && s.answers[node] == answerIntact:
+		// A peer that has stopped since has still seen nothing that the disk lacks.
+	default:
 		s.answers[node] = given
 	}
-	return errors.Join(s.history.Check(response.SeenSequence), s.history.Check(response.RecordedSequence), s.checkClaim(response.Start))
+	return objection
 }
 
 // checkClaim fails if seen, the last claim that a witness has accepted, stems from a later state of the node.

@@ -197,6 +197,7 @@ func TestDiskIsUsedOnlyIfNoWriteCanBeLost(t *testing.T) {
 		{"old volume that only a silent peer has recorded", withSeen(3, diskSequence+1), intact, silent, intact, wait{reasonBehind, nodeIDs{3}}},
 		{"old volume that only the coordinator has recorded", withSeen(5, diskSequence+1), intact, silent, intact, wait{reasonBehind, nodeIDs{3}}},
 		{"a silent peer has recorded the end of the log", withSeen(3, diskSequence), intact, silent, intact, admit{}},
+		{"volume from before the upgrade from 0.1", func(p *scriptedProcess) { ranOn(p); p.contacts = rollback.Contacts{} }, behind, behind, behind, wait{reasonJointRollback, nodeIDs{2, 3}}},
 		{"old volume whose writes the peers have", ranOn, intact, intact, intact, rebuild{}},
 		{"old volume with the only replicas", unreplicated, intact, intact, intact, wait{reason: reasonBehind}},
 		{"joint rollback", ranOn, behind, intact, behind, wait{reasonJointRollback, nodeIDs{2}}},
@@ -362,5 +363,20 @@ func TestDamagedClaimContinuesAfterThoseOfTheWitnesses(t *testing.T) {
 	w.startProcess(damaged).expectRound(admit{})
 	if w.claims[3].Number != 8 {
 		t.Errorf("claim = %v, expected number 8", w.claims[3])
+	}
+}
+
+func TestLaterCopyOfAPeerCausesNoRebuild(t *testing.T) {
+	w := newScriptedWitnesses(t)
+	w.responses[3] = checkResponse{IsOpen: true, IsBehind: true, SeenSequence: diskSequence + 1}
+	rolledBack := w.startProcess(newCrashedDisk())
+	rolledBack.expectRound(wait{reasonJointRollback, nodeIDs{3}})
+	w.responses[3] = checkResponse{IsOpen: true, IsDeclaredCopy: true, SeenSequence: diskSequence + 1}
+	rolledBack.expectRound(wait{reasonJointRollback, nodeIDs{3}})
+	fork := w.startProcess(newCrashedDisk())
+	fork.isCopy, fork.isNewFork = true, true
+	fork.expectRound(admit{})
+	if !fork.isAmongCopies() || !rolledBack.isAmongCopies() {
+		t.Error("isAmongCopies() = false, expected true")
 	}
 }

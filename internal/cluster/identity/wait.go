@@ -2,6 +2,7 @@ package identity
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -36,8 +37,7 @@ func (w wait) describe() string {
 	var awaited string
 	switch {
 	case w.reason == reasonOtherProcess, w.reason == reasonUnreachable:
-		awaited = "until that address leads to it; correct --advertise-host or the DNS record, or, if the data directory is a copy, " +
-			"stop the server and run `stillpoint node fork`"
+		awaited = "until that address leads to it; correct --advertise-host or the DNS record"
 	case w.reason == reasonMove:
 		awaited = fmt.Sprintf("until its witnesses have not heard from the former one for %v", moveDelay)
 	case w.reason == reasonObservation:
@@ -48,11 +48,13 @@ func (w wait) describe() string {
 		awaited = fmt.Sprintf("for nodes %v, or the repository, to confirm that its disk is current; mount or repair the repository, or, "+
 			"only if it is lost, run `stillpoint node accept-disk` on this node", w.nodes)
 	case w.reason == reasonJointRollback, len(w.nodes) == 0:
-		awaited = "for an operator; start it on its current disk, or run `stillpoint node accept-disk` to give up the later writes, or, " +
-			"if the data directory is a copy, stop the server and run `stillpoint node fork`"
+		awaited = "for an operator; start it on its current disk, or run `stillpoint node accept-disk` to give up the later writes"
 	default:
 		awaited = fmt.Sprintf("for nodes %v to confirm that its disk is current; start them, or, only if they are lost, "+
 			"run `stillpoint node accept-disk` on this node, which gives up any write that only they have", w.nodes)
+	}
+	if slices.Contains([]waitReason{reasonOtherProcess, reasonUnreachable, reasonBehind, reasonJointRollback, reasonVotersBehind}, w.reason) {
+		awaited += "; if this is a copy of the cluster, stop the server and run `stillpoint node fork` instead"
 	}
 	return fmt.Sprintf("%s, so the node waits %s", w.reason, awaited)
 }

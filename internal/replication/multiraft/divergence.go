@@ -75,3 +75,12 @@ func (r *replica) getCommittedIndex() uint64 {
 	}
 	return min(r.hardState.Commit, r.log.getLastIndex())
 }
+
+// lacksRequiredEntry reports whether a term of this replica could replace an entry that a peer has committed.
+func (r *replica) lacksRequiredEntry() bool {
+	required := r.requiredEntry
+	if required.Index <= r.hardState.Commit {
+		return false
+	}
+	return required.Index > r.log.getLastIndex() || r.getTermBound(required.Index) != required.Term
+}

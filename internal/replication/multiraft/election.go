@@ -105,6 +105,9 @@ func (e *electionTimer) runElectionTimer() {
 	if e.leader != 0 || e.install != nil || !e.core.isAvailable || !slices.Contains(e.membership.voters, e.id) {
 		return
 	}
+	if e.lacksRequiredEntry() {
+		return
+	}
 	if !e.membership.hasQuorum(e.core.isUp) {
 		return // A peer that comes up restarts the timer.
 	}

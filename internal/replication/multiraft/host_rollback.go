@@ -51,6 +51,25 @@ func (h *Host) SetContacts(nodes []base.NodeID) {
 	h.core.initialContacts = nodes
 }
 
+// AbandonSequences calls rollback.History.Abandon. It must be called before Start.
+func (h *Host) AbandonSequences(last uint64) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	h.core.sequences.Abandon(last)
+}
+
+// RequireEntries keeps each replica from campaigning while it lacks one of entries, which peers have committed.
+// Among disks that were copied at different instants, a majority's votes no longer prove that a log has them.
+func (h *Host) RequireEntries(entries []EntryID) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, entry := range entries {
+		if r := h.core.replicas[entry.Group]; r != nil && entry.Index > r.requiredEntry.Index {
+			r.requiredEntry = entry
+		}
+	}
+}
+
 // ListLastCommitted returns the last committed entry of each local replica.
 func (h *Host) ListLastCommitted() (entries []EntryID) {
 	h.coreMutex.Lock()

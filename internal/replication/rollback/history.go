@@ -30,6 +30,8 @@ type History struct {
 	Durable uint64
 	next    uint64
 	gaps    []gap
+	// abandoned is the argument of Abandon.
+	abandoned uint64
 }
 
 // gap is an exclusive range of sequences that this disk never wrote.
@@ -43,6 +45,17 @@ func (g gap) getFirstTerm() uint64 { return g.before / uint64(time.Millisecond) 
 func (h *History) StartRun(wallTime time.Time) {
 	h.next = max(h.Durable+1, uint64(max(wallTime.UnixNano(), 0)))
 	h.gaps = append(h.gaps[max(len(h.gaps)+1-maxGapCount, 0):], gap{h.Durable, h.next})
+}
+
+// GetRunStart returns the sequence of the first frame of this run.
+func (h *History) GetRunStart() uint64 { return h.gaps[len(h.gaps)-1].before }
+
+// Abandon makes Check accept the sequences up to last, which the disk has lost on purpose. It must precede the first TakeNext.
+func (h *History) Abandon(last uint64) {
+	if last > h.Durable {
+		h.abandoned, h.next = last, max(h.next, last+1)
+		h.gaps = append(slices.Clone(h.gaps[:len(h.gaps)-1]), gap{last, h.next})
+	}
 }
 
 // TakeNext returns the sequence of a new frame.
@@ -74,7 +87,7 @@ func (h *History) findGap(sequence uint64) int {
 
 // Check returns ErrOutdatedDisk unless this disk wrote the frame whose sequence a peer has seen.
 func (h *History) Check(seen uint64) error {
-	if seen > h.Durable || h.findGap(seen) >= 0 {
+	if seen > max(h.Durable, h.abandoned) || h.findGap(seen) >= 0 {
 		return fmt.Errorf("log sequence %d is missing from this disk, which is at %d: %w", seen, h.Durable, ErrOutdatedDisk)
 	}
 	return nil

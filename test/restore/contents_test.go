@@ -191,8 +191,14 @@ func TestLargeRestoreExportsMostOfTheReplacedContentsBeforeTheFence(t *testing.T
 	operation := cluster.mustRestore(snapshotID, "--replace")
 	attempts, err := snapshot.GetHistory(t.Context(), cluster.newAdminClient())
 	cluster.Must(err)
-	if last := attempts[len(attempts)-1]; last.ID != operation.SafetySnapshotID || last.UploadedBytes > 1<<20 {
-		t.Fatalf("snapshot %s uploaded %d bytes, expected a small safety snapshot %s", last.ID, last.UploadedBytes, operation.SafetySnapshotID)
+	listed, err := cluster.RunOnRepository(t.Context(), "snapshot", "list")
+	if cluster.Must(err); attempts[len(attempts)-1].ID != operation.SafetySnapshotID || strings.Count(string(listed), "manual") != 1 {
+		t.Fatalf("history = %+v and list = %s, expected one manual snapshot, and last the safety snapshot %s", attempts, listed, operation.SafetySnapshotID)
+	}
+	shown, err := cluster.RunOnRepository(t.Context(), "snapshot", "show", operation.SafetySnapshotID, "--json")
+	cluster.Must(err)
+	if newBytes := clustertest.DecodeJSON[map[string]any](t, shown)["new_bytes"].(float64); newBytes > 1<<20 {
+		t.Fatalf("the safety snapshot wrote %.0f bytes, expected at most 1 MiB", newBytes)
 	}
 	if keyCount := cluster.MustVerifySnapshot(operation.SafetySnapshotID).KeyCount; keyCount != 70 {
 		t.Fatalf("the safety snapshot has %d keys, expected 70", keyCount)

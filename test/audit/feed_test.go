@@ -74,7 +74,9 @@ func (c *feedConsumer) mustRunFeed(arguments ...string) *bufio.Scanner {
 
 // followFeed starts a feed at the position. waitForExit returns its stderr.
 func (c *feedConsumer) followFeed() (lines *bufio.Scanner, waitForExit func() string) {
-	command := exec.CommandContext(clustertest.NewContext(c.t), clustertest.BuildBinary(c.t), "feed", "--repository", c.repository, "--from", c.position, "--follow")
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*clustertest.Timeout)
+	c.t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, clustertest.BuildBinary(c.t), "feed", "--repository", c.repository, "--from", c.position, "--follow")
 	var stderr strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), c.environment...), &stderr
 	output, err := command.StdoutPipe()

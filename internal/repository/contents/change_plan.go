@@ -56,11 +56,8 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 	if hasRevivedIDs || !newer.continuesChain(older) || !newer.listsExpiriesSince(older) {
 		return plan, nil
 	}
-	newer.scanStart = newer.findPiecesAfter(older.shard.AppliedIndex)
-	if newer.scanStart == 0 {
-		return plan, nil // A base has no tombstones.
-	}
-	older.scanStart = len(older.shard.Pieces)
+	// These pieces follow a shared one, so none is a base, which would lack the tombstones.
+	newer.scanStart, older.scanStart = newer.findPiecesAfter(older.shard.AppliedIndex), len(older.shard.Pieces)
 	if isReversed {
 		return plan, nil
 	}

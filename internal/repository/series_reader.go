@@ -9,13 +9,18 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // ErrPositionExpired means that the cuts after the position of a SeriesReader are no longer all in the repository.
 var ErrPositionExpired = errors.New("the position has expired")
 
-// minClusterIDLength tells the id of a fork from that of a cluster which happens to end like one.
-const minClusterIDLength = 8
+const (
+	// minClusterIDLength tells the id of a fork from that of a cluster which happens to end like one.
+	minClusterIDLength   = 8
+	manifestTimeout      = 5 * time.Second
+	manifestPollInterval = 20 * time.Millisecond
+)
 
 // GetSeries returns the id of the series of the cut.
 func (m Manifest) GetSeries() string { return getClusterID(m.ID) }
@@ -95,9 +100,24 @@ func (s *SeriesReader) PollCut(ctx context.Context) (*Manifest, error) {
 		s.number, s.hash, s.LastTime = statement.Number, statement.GetHash(), statement.Time
 		if manifest := statement.Manifest; manifest != nil && manifest.SequenceNumber == statement.Number {
 			s.position = *manifest
-			return manifest, nil
+			return manifest, s.waitForManifest(ctx, statement)
 		}
 	}
+}
+
+// waitForManifest gives the cluster time to list the snapshot that statement decides, so that other commands accept its id.
+// The decision is final without that.
+func (s *SeriesReader) waitForManifest(ctx context.Context, statement Statement) error {
+	for deadline := time.Now().Add(manifestTimeout); statement.Manifest.Kind != KindPoint && time.Now().Before(deadline); {
+		// The history record follows the manifest, and outlives it.
+		if isListed, err := s.repository.hasObject(ctx, formatHistoryName(s.Series, statement.History.Number)); isListed || err != nil {
+			return err
+		}
+		if err := syncutil.Sleep(ctx, manifestPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadCut returns the next cut, or nil if the series has no later one. It returns ErrPositionExpired if a cut may be missing.
@@ -125,9 +145,15 @@ func (s *SeriesReader) ReadCut(ctx context.Context) (*Manifest, error) {
 
 // skipExpiredStatements serves a cluster without recovery points, whose statements expire while its snapshots remain.
 func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement) (*Manifest, error) {
-	if head.Manifest != nil && head.Manifest.ID == s.position.ID {
-		s.number, s.hash, s.LastTime = head.Number, head.GetHash(), head.Time
-		return nil, nil
+	oldest, err := s.repository.readStatement(ctx, s.Series, head.OldestNumber)
+	if err := ignoreError(err, ErrNotFound); err != nil {
+		return nil, err
+	}
+	for _, statement := range []Statement{head, oldest} {
+		if statement.Manifest != nil && statement.Manifest.ID == s.position.ID {
+			s.number, s.hash, s.LastTime = statement.Number, statement.GetHash(), statement.Time
+			return s.ReadCut(ctx)
+		}
 	}
 	snapshotIDs, _, err := s.repository.listSeries(ctx)
 	if err != nil {
@@ -145,17 +171,39 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 	if err != nil {
 		return nil, err
 	}
-	if !next.followsDirectly(s.position) {
+	if isDirect, err := s.followsDirectly(ctx, next); err != nil {
+		return nil, err
+	} else if !isDirect {
 		return nil, fmt.Errorf("%w: the cuts between %s and %s are gone", ErrPositionExpired, s.position.ID, next.ID)
 	}
 	s.position, s.number, s.hash, s.LastTime = next, next.SequenceNumber, Hash{}, next.CutTime
 	return &next, nil
 }
 
-// followsDirectly reports whether the manifests prove that no cut lies between previous and m.
-func (m Manifest) followsDirectly(previous Manifest) bool {
-	buildsOnPrevious := len(m.Tables) > 1 && m.Tables[len(m.Tables)-2].ID == previous.ID
-	return buildsOnPrevious || getAttemptNumber(m.ID) == getAttemptNumber(previous.ID)+1
+// followsDirectly reports whether the repository proves that no cut lies between the position and next.
+func (s *SeriesReader) followsDirectly(ctx context.Context, next Manifest) (bool, error) {
+	buildsOnPosition := len(next.Tables) > 1 && next.Tables[len(next.Tables)-2].ID == s.position.ID
+	if buildsOnPosition || getAttemptNumber(next.ID) == getAttemptNumber(s.position.ID)+1 {
+		return true, nil
+	}
+	history, err := s.repository.ReadHistory(ctx, s.Series)
+	if err != nil || len(history.Problems) > 0 {
+		return false, err
+	}
+	// The history has every snapshot, and says when recovery points were turned on.
+	hasPoints, mayHaveCut := true, s.position.GetSeries() == s.Series
+	for _, event := range history.Events {
+		switch {
+		case event.Kind == EventPolicy:
+			hasPoints = parsePolicyDuration(event.Policy, "recovery_interval") != 0
+			mayHaveCut = mayHaveCut || hasPoints
+		case event.Kind == EventSnapshot && event.Snapshot.ID == next.ID:
+			return !mayHaveCut && s.position.Kind != KindPoint, nil
+		case event.Kind == EventSnapshot:
+			mayHaveCut = hasPoints || event.Snapshot.ID != s.position.ID
+		}
+	}
+	return false, nil
 }
 
 // Successor is a series under which a cluster, or a copy of it, has continued.

@@ -186,3 +186,20 @@ func TestFeedFollowsSnapshotsIntoANewSeriesAndRepository(t *testing.T) {
 		t.Errorf("keys = %v, expected %d", keys, len(ids))
 	}
 }
+
+func TestFeedStartsAtTheSnapshotOfAnEmptyCluster(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	consumer := auditor{t: t, repository: cluster.Repository}.newConsumer(cluster.MustCreateSnapshot().ID, map[string]string{})
+	for _, interval := range []string{"2s", "1s"} {
+		cluster.MustRunAdmin("snapshot", "schedule", "--recovery-interval", interval)
+		time.Sleep(1500 * time.Millisecond) // The attempts of an empty cluster use up numbers, and publish nothing.
+		cluster.MustRunAdmin("snapshot", "prune")
+	}
+	writeKeys(t, cluster, map[string]string{"key": "1"})
+	consumer.waitForRecoveryPoint(map[string]string{"key": "1"})
+	consumer.applyLines(consumer.mustRunFeed("--from", consumer.position), "", true)
+	if consumer.values["key"] != "1" {
+		t.Errorf("values = %v, expected the first key", consumer.values)
+	}
+}

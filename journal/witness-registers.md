@@ -30,7 +30,8 @@ fence's wait. It now asks for the next two numbers at once, and takes one round 
 | `latest`, times | Already followed the head and the history |
 | Missing packs | Confirmed by a GET |
 | Expired statements, abandoned uploads | An omission leaves garbage, and deletes nothing |
-| `clusters/`, `policy/`, the failure records of one snapshot | Still listed. Nothing is deleted there while it matters, and their names cannot be derived. |
+| `policy/` | Has an object with a fixed name |
+| `clusters/`, the failure records of one snapshot | Still listed. Nothing is deleted there while it matters, and their names cannot be derived. |
 
 Expiry still deletes statements and packs, as it must.
 

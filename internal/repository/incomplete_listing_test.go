@@ -67,3 +67,11 @@ func TestSnapshotListHasEachOmittedManifest(t *testing.T) {
 		expectListedIDs(t, New(omittingDriver{store, func(name string) bool { return name == formatManifestName(id) }}, Options{}), ids)
 	}
 }
+
+func TestEncryptionStaysRequiredWithEmptyListings(t *testing.T) {
+	store := omittingDriver{newMapDriver(), func(string) bool { return true }}
+	mustSucceed(t, New(store, Options{}).enforcePolicy(t.Context(), encryptedPrefix, true, 0, errPlaintextRefused))
+	if err := New(store, Options{}).CheckProtection(t.Context(), "c1", false); !errors.Is(err, errPlaintextRefused) {
+		t.Fatalf("error = %v, expected errPlaintextRefused", err)
+	}
+}

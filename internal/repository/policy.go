@@ -2,11 +2,13 @@ package repository
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
+	"path"
 	"regexp"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -43,19 +45,38 @@ func (c *policyCache) recordCheck(policyPrefix string, isInForce bool) {
 	c.checks[policyPrefix] = policyCheck{isInForce || c.checks[policyPrefix].isInForce, time.Now()}
 }
 
+// policyMarkerName names the object of a policy that is found without a listing. Earlier releases wrote random names.
+const policyMarkerName = "required"
+
+func (r *Repository) findPolicy(ctx context.Context, policyPrefix string) (isListed, hasMarker bool, err error) {
+	var markerRead errgroup.Group
+	markerRead.Go(func() (err error) {
+		hasMarker, err = r.hasObject(ctx, path.Join(policyPrefix, policyMarkerName))
+		return err
+	})
+	listErr := r.driver.List(ctx, policyPrefix, func(string, int64) error {
+		isListed = true
+		return nil
+	})
+	err = errors.Join(ignoreError(listErr, driver.ErrNoDirectory), markerRead.Wait())
+	return isListed, hasMarker, err
+}
+
 // enforcePolicy keeps a protection from being dropped once it has been used. A policy is in force if
 // any object has policyPrefix. If isProtected, it puts the policy in force; otherwise it returns
 // refusal if the policy is in force, or was within maxAge.
 func (r *Repository) enforcePolicy(ctx context.Context, policyPrefix string, isProtected bool, maxAge time.Duration, refusal error) error {
 	check := r.policies.getCheck(policyPrefix)
 	if !check.isInForce && (isProtected || time.Since(check.time) >= maxAge) {
-		err := r.driver.List(ctx, policyPrefix, func(string, int64) error { return refusal })
-		check.isInForce = errors.Is(err, refusal)
-		err = ignoreError(ignoreError(err, refusal), driver.ErrNoDirectory)
-		if err == nil && isProtected && !check.isInForce {
-			// All members arrive here at once. The name is random because conditional writes of one name
-			// are serialized with seconds of backoff (journal/repository-s3.md).
-			err = driver.WriteObject(ctx, r.driver, policyPrefix+rand.Text(), nil)
+		isListed, hasMarker, err := r.findPolicy(ctx, policyPrefix)
+		check.isInForce = isListed || hasMarker
+		if err == nil && isProtected && !hasMarker {
+			// All members arrive here at once, and conditional writes of one name are serialized with seconds of
+			// backoff (journal/repository-s3.md). Only a write-once store needs one.
+			err = r.driver.Replace(ctx, path.Join(policyPrefix, policyMarkerName), nil)
+			if errors.Is(err, ErrAccessDenied) {
+				err = ignoreError(driver.WriteObject(ctx, r.driver, path.Join(policyPrefix, policyMarkerName), nil), driver.ErrExists)
+			}
 		}
 		if err != nil {
 			return err

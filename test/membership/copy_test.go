@@ -266,8 +266,11 @@ func TestAcceptedOldCopiesLeaveTheRecordsToTheOriginal(t *testing.T) {
 	}
 	restoreCurrentVolumes := r.saveVolumes(pair...)
 	restoreOldVolumes()
+	for _, node := range pair {
+		r.Must(node.Start())
+		waitForLog(t, node, "stillpoint node fork")
+	}
 	r.acceptDisks(pair...)
-	startNodes(r.Cluster, pair...)
 	r.expectKeys("old")
 	r.MustCreateSnapshot()
 	restoreCurrentVolumes()

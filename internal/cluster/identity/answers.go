@@ -20,6 +20,8 @@ var (
 	checkMethod = transport.Method[checkRequest, checkResponse]{Name: "rollback.check"}
 	// claimMethod returns the result of acceptPeerClaim.
 	claimMethod = transport.Method[witness.Claim, witness.Claim]{Name: "identity.claim_start"}
+	// permissionMethod returns the callee's result of mayWriteRecords.
+	permissionMethod = transport.Method[struct{}, bool]{Name: "identity.may_write_records", IsProbe: true}
 	// quarantineMethod returns the highest log sequence of Node that the quarantined state with Token
 	// had seen. It lets a server answer for the witness that it was before its quarantine.
 	quarantineMethod = transport.Method[quarantineRequest, uint64]{Name: "rollback.check_quarantine"}
@@ -49,10 +51,8 @@ type checkResponse struct {
 	// IsBehind stands for answerBehind, and IsReadingRecord for answerUnchecked.
 	IsBehind        bool `json:"IsRestored,omitempty"`
 	IsReadingRecord bool `json:",omitempty"`
-	// Start is the caller's last claim that the callee has accepted, and MayWriteRecords the callee's result of
-	// mayWriteRecords. Both need base.FeatureStartClaims.
-	Start           witness.Claim `json:",omitzero"`
-	MayWriteRecords bool          `json:",omitzero"`
+	// Start is the caller's last claim that the callee has accepted. It needs base.FeatureStartClaims.
+	Start witness.Claim `json:",omitzero"`
 	// IsDeclaredCopy is set if the callee has started as a fork or was accepted while behind, and has not heard from
 	// the caller since. It needs that feature or a fork.
 	IsDeclaredCopy bool `json:",omitzero"`
@@ -101,7 +101,7 @@ func (c *checker) handleCheck(_ context.Context, from base.NodeID, request check
 	response.SeenSequence, response.NearestCommitted = c.Host.GetSeenSequence(from), c.Host.FindNearestCommitted(request.LastCommitted)
 	response.IsBehind, response.IsReadingRecord = ownAnswer == answerBehind, ownAnswer == answerUnchecked
 	if current.ClusterVersion.Supports(base.FeatureStartClaims) {
-		response.Start, response.MayWriteRecords = c.claims.getClaims().Peers[from], c.recorder.mayWriteRecords()
+		response.Start = c.claims.getClaims().Peers[from]
 	}
 	if copied := c.copiedSequences.Load(); copied != nil {
 		response.IsDeclaredCopy = (*copied)[from] == response.SeenSequence
@@ -121,6 +121,10 @@ func (c *checker) handleClaim(_ context.Context, from base.NodeID, claim witness
 		return witness.Claim{}, errLogNotOpen
 	}
 	return c.claims.acceptPeerClaim(from, claim)
+}
+
+func (c *checker) handlePermissionRequest(context.Context, struct{}) (bool, error) {
+	return answer(c.ownAnswer.Load()) != answerNone && c.recorder.mayWriteRecords(), nil
 }
 
 // SaveSeenSequences records in a newly quarantined state what its log had seen. A state whose log was

@@ -111,7 +111,10 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 		}
 		// The observation overlaps the move delay.
 		if !c.start.mayWriteRecords && (pending.reason == reasonObservation || pending.reason == reasonMove) {
-			c.recorder.startObservation()
+			c.recorder.seekPermission(true)
+		}
+		if pending.reason == reasonObservation && c.recorder.askForPermission(c.start.selectByAnswer(mergeNodes(c.start.peers, c.start.voters), answerIntact)) {
+			continue
 		}
 		if err := c.pauseRounds(ctx, pending); err != nil {
 			return err
@@ -153,7 +156,9 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 
 // applyAcceptance reports whether an operator has overruled pending.
 func (c *checker) applyAcceptance(pending wait) bool {
-	if !hasAcceptance(c.Config.Directory) {
+	// The peers may be starting from later copies.
+	awaitsCopies := c.isAcceptedInAdvance && c.start.isBehind && len(c.start.selectByAnswer(c.start.peers, answerNone)) > 0
+	if awaitsCopies && c.start.elapsed < jointStartTimeout || !hasAcceptance(c.Config.Directory) {
 		return false
 	}
 	c.Logger.Warn("an operator has accepted the disk, although "+string(pending.reason), "nodes", pending.nodes)
@@ -284,9 +289,6 @@ func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error
 	var checkErr error
 	for index, response := range responses {
 		checkErr = cmp.Or(checkErr, c.start.handleResponse(nodes[index], response), c.MergeTopology(response.Delta, nil))
-		if response.MayWriteRecords {
-			c.recorder.permitWrites(c.recorder.getStore())
-		}
 	}
 	return cmp.Or(c.checkExclusion(errors.Join(callErrs...)), checkErr)
 }

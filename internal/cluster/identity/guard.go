@@ -69,6 +69,7 @@ func (g *Guard) Listen() {
 	g.addresses.listen()
 	checkMethod.Handle(g.Transport, g.checker.handleCheck)
 	claimMethod.Handle(g.Transport, g.checker.handleClaim)
+	system.HandleFromMember(g.Transport, permissionMethod, g.checker.handlePermissionRequest)
 	quarantineMethod.Handle(g.Transport, func(_ context.Context, _ base.NodeID, request quarantineRequest) (uint64, error) {
 		return answerForQuarantine(g.Quarantine, request)
 	})

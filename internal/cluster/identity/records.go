@@ -33,9 +33,9 @@ const (
 type recorder struct {
 	*system.Node
 	claims *claimStore
-	// permittedStoreID holds the witness.Store.GetID of the last permitWrites.
+	// permittedStoreID holds the witness.Store.GetID for which a peer or an observation has permitted writes.
 	permittedStoreID atomic.Value
-	isObserving      atomic.Bool
+	isSeeking        atomic.Bool
 }
 
 func (r *recorder) getStore() witness.Store { return r.Witness.GetStore(r.GetTopology()) }
@@ -48,26 +48,37 @@ func (r *recorder) mayWriteRecords() bool {
 		return true
 	case r.claims.getClaims().NeedsIncarnation:
 		return false // They may belong to a stopped original with later disks.
-	case !current.ClusterVersion.Supports(base.FeatureStartClaims):
-		return true // No peer can tell a starting node that the running cluster is its own.
 	}
 	return r.permittedStoreID.Load() == r.getStore().GetID()
 }
 
-func (r *recorder) permitWrites(store witness.Store) { r.permittedStoreID.Store(store.GetID()) }
+// askForPermission takes over the permission of any of nodes, and returns the result of mayWriteRecords.
+func (r *recorder) askForPermission(nodes []base.NodeID) bool {
+	ctx, cancel := context.WithTimeout(r.Context, firstRoundTimeout)
+	defer cancel()
+	storeID := r.getStore().GetID()
+	permissions, _ := callNodes(nodes, func(node base.NodeID) (bool, error) { return permissionMethod.Call(ctx, r.Transport, node, struct{}{}) })
+	if slices.Contains(permissions, true) {
+		r.permittedStoreID.Store(storeID)
+	}
+	return r.mayWriteRecords()
+}
 
-// startObservation permits writes once no coordinator has claimed an incarnation for witness.ObservationDuration.
-func (r *recorder) startObservation() {
-	if r.isObserving.Swap(true) {
+// seekPermission asks the peers in the background. With mayObserve, it otherwise permits writes once no coordinator
+// has claimed an incarnation for witness.ObservationDuration. The caller repeats it after a failure.
+func (r *recorder) seekPermission(mayObserve bool) {
+	if r.isSeeking.Swap(true) {
 		return
 	}
 	r.Routines.Go(func() {
-		defer r.isObserving.Store(false)
+		defer r.isSeeking.Store(false)
 		store := r.getStore()
-		if isQuiet, _ := store.ObserveIncarnation(r.Context); isQuiet { // The caller repeats a failed observation.
-			r.permitWrites(store)
+		if !r.askForPermission(listWitnesses(r.GetTopology(), r.GetID()).peers) && mayObserve {
+			if isQuiet, _ := store.ObserveIncarnation(r.Context); isQuiet {
+				r.permittedStoreID.Store(store.GetID())
+			}
 		}
-		_ = syncutil.Sleep(r.Context, system.RetryInterval)
+		_ = syncutil.Sleep(r.Context, system.RetryInterval+system.ComputeSpread(r.GetTopology()))
 	})
 }
 
@@ -137,9 +148,7 @@ func (r *recorder) selectRecordName(hasReadRecords bool) string {
 		_ = r.claims.markAsOwner() // The next call repeats it.
 		return r.Identity.Token
 	}
-	if hasReadRecords {
-		r.startObservation()
-	}
+	r.seekPermission(hasReadRecords)
 	if len(r.listLostContacts()) == 0 {
 		return ""
 	}

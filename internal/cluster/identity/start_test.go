@@ -241,6 +241,12 @@ func TestPeerThatHasSeenALaterStateExposesTheDisk(t *testing.T) {
 	}
 }
 
+func TestPendingClaimLosesToAnotherTokenOfItsNumber(t *testing.T) {
+	w, pending := newScriptedWitnesses(t), newCrashedDisk()
+	pending.isClaimPending, w.claims[3] = true, witness.Claim{Number: pending.claim.Number, Token: "rival"}
+	w.startProcess(pending).expectRound(rebuild{})
+}
+
 func TestMoveDelayCountsOnlyWhileAQuorumAnswers(t *testing.T) {
 	w := newScriptedWitnesses(t)
 	p := w.startProcess(newCrashedDisk())

@@ -109,6 +109,9 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 		if err != nil || pending.reason == "" {
 			return err
 		}
+		if pending.reason == reasonObservation && c.claims.getClaims().NeedsIncarnation {
+			pending.reason = reasonBehind // No observation can end this wait.
+		}
 		// The observation overlaps the move delay.
 		if !c.start.mayWriteRecords && (pending.reason == reasonObservation || pending.reason == reasonMove) {
 			c.recorder.seekPermission(true)

@@ -53,7 +53,7 @@ func (w wait) describe() string {
 		awaited = fmt.Sprintf("for nodes %v to confirm that its disk is current; start them, or, only if they are lost, "+
 			"run `stillpoint node accept-disk` on this node, which gives up any write that only they have", w.nodes)
 	}
-	if slices.Contains([]waitReason{reasonOtherProcess, reasonUnreachable, reasonBehind, reasonJointRollback, reasonVotersBehind}, w.reason) {
+	if slices.Contains([]waitReason{reasonOtherProcess, reasonUnreachable, reasonObservation, reasonBehind, reasonJointRollback, reasonVotersBehind}, w.reason) {
 		awaited += "; if this is a copy of the cluster, stop the server and run `stillpoint node fork` instead"
 	}
 	return fmt.Sprintf("%s, so the node waits %s", w.reason, awaited)

@@ -17,7 +17,7 @@ coordinator repeats the round after a redo, in the first term of a restarted pro
 | After the redo of recognized copies | The shards serve. |
 | At any other time | One late redo, and then as above |
 
-Cuts are PARTIAL in all three cases, until `--confirm-repair` subtracts the total in shares.
+Cuts are PARTIAL in all three cases, until `--confirm-repair` subtracts the recorded total in shares.
 
 ## Options
 
@@ -25,7 +25,7 @@ Cuts are PARTIAL in all three cases, until `--confirm-repair` subtracts the tota
 |---|---|---|
 | How shards refuse clients after the redo | Keep them silent as during the redo; or add a gate for clients only | The gate. A silent shard answers no query about its transactions, so keys on healthy shards stay blocked, and it can be neither cut nor fenced, so the restore that ends the incident would get a salvage copy instead of a safety snapshot. |
 | Transactions from before `upgrade finalize` | Spread shares of a zero total at the upgrade; or store its time, and trust the report for losses before it | The time. Shares would stop every recovery that falls back to before them, also one that the redo completes. |
-| When a redo repeats | Whenever the total changes; or only when it leaves zero | Only then. An interrupted confirmation changes the total too, and the operator may have repaired what a second redo would apply. |
+| When a redo repeats | Whenever the total changes; or only when it leaves zero | Whenever it differs from the recorded one. The first version chose the other, and a confirmation then erased a second loss (bug 1082). |
 | Which total starts it | That of a cut; or that of a new round | A new round. An export can take hours, and a confirmation may have ended since its barrier. |
 | `latest --allow-partial` | Select the PARTIAL cut; or refuse | Refuse, so that a script which has the flag cannot drift to such a cut. A salvage copy is the exception, as the only cut of its repository. |
 

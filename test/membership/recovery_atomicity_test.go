@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -146,10 +148,18 @@ func TestCutsArePartialFromTheAcceptanceOfAPartialTransactionUntilItsRepair(t *t
 	requireFailure(t, err, 1, "cuts are PARTIAL")
 	c.MustRunAdmin("restore", expectCut(t, c, true), "--replace", "--allow-partial")
 	expectCut(t, c, true)
-	c.SetFaultPoints(c.FindNode(1), fault.Point{Name: "recovery.share_added", Action: fault.ActionFail, TriggerLimit: 20})
-	c.MustRunAdmin("shard", "recover", "--confirm-repair")
-	if expectCut(t, c, false); getStatus(t, c).HasPartialTransactions {
-		t.Error("the status has partial transactions after their repair")
+	// The next coordinator finishes a confirmation of which only some shards have their shares.
+	coordinator := c.FindCoordinator()
+	coordinator.ExpectExit()
+	c.SetFaultPoints(coordinator, fault.Point{Name: "recovery.add_share", Action: fault.ActionKill})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _, _ = c.RunAdmin(ctx, "shard", "recover", "--confirm-repair") }()
+	waitForExit(t, coordinator)
+	cancel()
+	c.Must(coordinator.Start())
+	waitForStatus(t, c, func(status health.Status) bool { return !status.HasPartialTransactions })
+	if expectCut(t, c, false); mustReadLastReport(t, c).IsLate {
+		t.Error("the interrupted confirmation has started a redo")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -29,20 +30,34 @@ func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
 	u := unalignedCopies{rollback: rollback{Cluster: c, t: t}}
 	u.laterNode = c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(voters, node.ID()) })]
 	u.keys = []string{findHashTag(c, u.laterNode.ID()), findHashTag(c, voters[0])}
-	copyDisk := func(node *devcluster.Node) {
-		c.Must(os.CopyFS(node.DataDirectory+"-copy", os.DirFS(node.DataDirectory)))
-	}
-	killNodes(c, append(voters, u.laterNode.ID())...)
-	for _, id := range voters {
-		copyDisk(c.FindNode(id))
-	}
-	startTime := time.Now()
-	c.Must(c.StartNodes())
-	u.waitForStartRecords(startTime)
-	setAtomically(t, c, value, u.keys...)
-	killNodes(c, append(voters, u.laterNode.ID())...)
-	copyDisk(u.laterNode)
+	u.copyAroundTransaction(value)
 	return u
+}
+
+// copyAroundTransaction stops the running cluster, and replaces the copies.
+func (u unalignedCopies) copyAroundTransaction(value string) {
+	voters := slices.DeleteFunc(slices.Clone(u.Nodes()), func(node *devcluster.Node) bool { return node == u.laterNode })
+	killNodes(u.Cluster, 1, 2, 3, 4)
+	u.replaceCopies(voters...)
+	startTime := time.Now()
+	u.Must(u.StartNodes())
+	u.waitForStartRecords(startTime)
+	setAtomically(u.t, u.Cluster, value, u.keys...)
+	killNodes(u.Cluster, 1, 2, 3, 4)
+	u.replaceCopies(u.laterNode)
+}
+
+// startFromUnrecordedVolumes returns the final report of the redo that follows.
+func (u unalignedCopies) startFromUnrecordedVolumes() (report recovery.Report) {
+	startTime := time.Now()
+	u.deleteRecords()
+	u.startFromCopies(true)
+	waitForReport(u.t, u.Cluster)
+	testkit.WaitUntil(u.t, "the end of a redo", func() bool {
+		report = mustReadLastReport(u.t, u.Cluster)
+		return report.IsFinal && report.CopyStartTime.After(startTime)
+	})
+	return report
 }
 
 // deleteRecords leaves no sign in the repository that the nodes have run on after the copies.
@@ -116,11 +131,7 @@ func TestVolumeSnapshotsWithoutALaterRecordGetOneRedo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u, isPartial := createUnalignedCopies(t, value), value != "1"
-			u.deleteRecords()
-			u.startFromCopies(true)
-			waitForReport(t, u.Cluster)
-			testkit.WaitUntil(t, "the end of the redo", func() bool { return mustReadLastReport(t, u.Cluster).IsFinal })
-			report := mustReadLastReport(t, u.Cluster)
+			report := u.startFromUnrecordedVolumes()
 			if err := checkAtomicity(t, u.Cluster, u.keys...); (err != nil) != isPartial || !report.IsLate || (len(report.Transactions) == 1) != isPartial {
 				t.Errorf("atomicity error = %v and report = %+v, expected a late redo, and a partial transaction: %t", err, report, isPartial)
 			}
@@ -143,4 +154,17 @@ func TestForkRecoversWithoutARepository(t *testing.T) {
 	fork.Nodes()[1].Kill()
 	mustRecover(t, fork.Cluster)
 	fork.expectKeys("production")
+}
+
+func TestSecondLossWhileCutsArePartialGetsItsOwnRedo(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, strings.Repeat("x", 1<<20))
+	u.startFromUnrecordedVolumes()
+	u.keys = []string{u.keys[0] + "second", u.keys[1] + "second"}
+	u.copyAroundTransaction("1")
+	u.startFromUnrecordedVolumes()
+	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
+	expectCut(t, u.Cluster, true)
+	u.MustRunAdmin("shard", "recover", "--confirm-repair")
+	expectCut(t, u.Cluster, false)
 }

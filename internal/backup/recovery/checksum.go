@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -29,15 +31,22 @@ func (s *Service) requestCheck() {
 	s.checkRequests.Notify()
 }
 
-func (s *Service) observeCut(isPartial bool) {
-	if isPartial != s.Member.GetTopology().HasPartialTransactions() {
+func getRecordedTotal(current *topology.Topology) (record.Checksum, bool) {
+	total, isRecorded := current.GetRecordedTotal()
+	return record.Checksum(total), isRecorded
+}
+
+func (s *Service) observeCut(manifest repository.Manifest) {
+	recorded, _ := getRecordedTotal(s.Member.GetTopology())
+	if total := manifest.TransactionChecksum; total != nil && *total != recorded {
 		s.requestCheck()
 	}
 }
 
 func (s *Service) needsCheck(current *topology.Topology) bool {
-	isDue := s.isCheckRequested.Load() || current.MayHavePartialTransactions() || len(current.ListUncheckedShards()) > 0
-	return isDue && hasChecksum(current)
+	isRequested := s.isCheckRequested.Load() && !current.IsReplacing // A redo would keep a restore from fencing the shards.
+	isUnfinished := current.MayHavePartialTransactions() || len(current.ListUncheckedShards()) > 0 || current.Documents[pendingSharesKey] != nil
+	return hasChecksum(current) && (isRequested || isUnfinished)
 }
 
 // computeTotal returns the total of the current generation at an instant after the call.
@@ -54,56 +63,69 @@ func (s *Service) computeTotal(ctx context.Context, generation base.Generation) 
 	return round.Total, nil
 }
 
-// checkTransactions runs a round while no report is pending. The first nonzero total starts a redo, unless one has just ended.
+// checkTransactions runs a round while no report is pending. A total that no report explains starts a redo.
 func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Coordinator) (err error) {
 	report, err := loadReport(coordinator)
 	if err != nil || report.isPending() {
 		return err
 	}
-	generation := coordinator.GetTopology().Generation
+	before := coordinator.GetTopology()
+	if before.Documents[pendingSharesKey] != nil && !isRedoUnchecked(before) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.finishShares(ctx, coordinator)
+	}
 	s.isCheckRequested.Store(false)
 	defer func() { s.isCheckRequested.CompareAndSwap(false, err != nil) }()
-	total, err := s.computeTotal(ctx, generation)
+	total, err := s.computeTotal(ctx, before.Generation)
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := coordinator.GetTopology()
-	if err := checkReportUnchanged(coordinator, report); err != nil || current.Generation != generation {
+	isSameData := current.Generation == before.Generation && bytes.Equal(current.Documents[pendingSharesKey], before.Documents[pendingSharesKey])
+	if err := checkReportUnchanged(coordinator, report); err != nil || !isSameData {
 		return cmp.Or(err, errSuperseded)
 	}
-	isWholeExpected := !current.HasPartialTransactions() && len(current.ListUncheckedShards()) == 0
-	switch {
-	case isWholeExpected && total == 0:
-		return nil
-	case isWholeExpected && !current.IsReplacing:
+	recorded, isRecorded := getRecordedTotal(current)
+	hasMark, followsRedo := current.MayHavePartialTransactions(), len(current.ListUncheckedShards()) > 0
+	isExplained := followsRedo || hasMark && !isRecorded
+	switch isNew := total != recorded && total != 0 && !isExplained; {
+	case isNew && current.IsReplacing:
+		return errSuperseded
+	case isNew:
 		return s.scheduleLateRedo(coordinator, report)
-	case current.MayHavePartialTransactions() && total == 0:
-		total = record.UnknownTotal
-		if err := s.addShares(ctx, coordinator, generation, total); err != nil {
-			return err
-		}
+	case total == recorded && !hasMark && !followsRedo:
+		return nil
 	}
-	update := report.applyVerdict(current, total == 0)
-	if current.MayHavePartialTransactions() {
+	update := report.applyVerdict(current, total, hasMark)
+	if hasMark && total != 0 {
 		update.Deletes = append(update.Deletes, topology.PartialTransactionsKey)
 	}
-	return storeReport(coordinator, report, update)
+	if err := storeReport(coordinator, report, update); err != nil || !hasMark || total != 0 {
+		return err
+	}
+	return s.addShares(ctx, coordinator, current.Generation, record.UnknownTotal)
 }
 
-// applyVerdict returns the update that stores the result of a round. If that follows a redo, the findings of r are made
-// to agree with it, and the shards that r has re-formed keep refusing clients unless isWhole.
-func (r *Report) applyVerdict(current *topology.Topology, isWhole bool) system.Update {
-	unchecked := current.ListUncheckedShards()
-	if isWhole {
-		if len(unchecked) > 0 {
+// applyVerdict returns the update that stores the total of a round. If that follows a redo, the findings of r are made
+// to agree with it, and the shards that r has re-formed keep refusing clients unless all transactions are whole.
+func (r *Report) applyVerdict(current *topology.Topology, total record.Checksum, mayHaveUncountedParts bool) system.Update {
+	followsRedo := len(current.ListUncheckedShards()) > 0
+	// The total includes whatever part of the pending shares has outlasted the redo.
+	update := system.Update{Deletes: []string{topology.UncheckedShardsKey, pendingSharesKey}}
+	if total == 0 && !mayHaveUncountedParts {
+		if followsRedo {
 			r.Transactions, r.UnlistedUntil, r.EarlierTransactions, r.EarlierUnlistedUntil = []Suspect{}, time.Time{}, nil, time.Time{}
 		}
-		return system.Update{Deletes: []string{topology.UncheckedShardsKey, topology.NonzeroChecksumKey}}
+		update.Deletes = append(update.Deletes, topology.NonzeroChecksumKey)
+		return update
 	}
-	// A late redo does not find the lost parts below a watermark that later transactions have raised.
-	if mayOmitTransactions := r.IsLate || !r.NeedsRepair(); mayOmitTransactions && len(unchecked) > 0 {
+	// A redo of copies extends the list of a recorded total, and a late one misses the attempts below a raised watermark.
+	recorded, isRecorded := getRecordedTotal(current)
+	hasOwnList := len(r.Transactions) > 0 && (r.isPending() || !isRecorded)
+	if isListed := r.NeedsRepair() && (total == recorded || hasOwnList); followsRedo && !isListed {
 		r.UnlistedUntil = fault.Now().UTC()
 	}
 	refusing := current.ListRefusingShards()
@@ -112,9 +134,10 @@ func (r *Report) applyVerdict(current *topology.Topology, isWhole bool) system.U
 			refusing = append(refusing, shard.ID)
 		}
 	}
-	return system.Update{Deletes: []string{topology.UncheckedShardsKey}, Puts: []system.Put{recordNonzeroChecksum(current, refusing)}}
+	update.Puts = []system.Put{recordTotal(current, total, refusing)}
+	return update
 }
 
-func recordNonzeroChecksum(current *topology.Topology, refusingShards []base.ShardID) system.Put {
-	return system.Put{Key: topology.NonzeroChecksumKey, Value: current.EncodeShards(refusingShards)}
+func recordTotal(current *topology.Topology, total record.Checksum, refusingShards []base.ShardID) system.Put {
+	return system.Put{Key: topology.NonzeroChecksumKey, Value: current.EncodeNonzeroChecksum(uint64(total), refusingShards)}
 }

@@ -109,7 +109,7 @@ func TestOnlyReformedShardsRefuseClientsAfterANonzeroTotal(t *testing.T) {
 		if report.Shards = []reform.ShardRecovery{{ID: 1}}; isRecovery {
 			expected = []base.ShardID{1, 3}
 		}
-		err := report.applyVerdict(editor.Topology, false).EditTopology(editor)
+		err := report.applyVerdict(editor.Topology, 7, false).EditTopology(editor)
 		if refusing := editor.ListRefusingShards(); err != nil || !slices.Equal(refusing, expected) || !report.NeedsRepair() || isRedoUnchecked(editor.Topology) {
 			t.Errorf("refusing shards = %v, report = %+v, error = %v, expected %v and a time range", refusing, report, err, expected)
 		}

@@ -22,7 +22,7 @@ const lateRedoStartMillis = 1
 
 func isLateRedo(pending topology.PendingRedo) bool { return pending.StartMillis == lateRedoStartMillis }
 
-// scheduleLateRedo also records the nonzero total, so that no second redo follows. The caller holds s.mutex.
+// scheduleLateRedo also makes the cluster unhealthy. The round after the redo records the new total. The caller holds s.mutex.
 func (s *Service) scheduleLateRedo(coordinator *cluster.Coordinator, previous Report) error {
 	current := coordinator.GetTopology()
 	var shards []base.ShardID
@@ -34,7 +34,8 @@ func (s *Service) scheduleLateRedo(coordinator *cluster.Coordinator, previous Re
 		return err
 	}
 	report.IsLate, report.IsCounted = true, true
-	update.Puts = append(update.Puts, recordNonzeroChecksum(current, nil))
+	recorded, _ := getRecordedTotal(current)
+	update.Puts = append(update.Puts, recordTotal(current, recorded, current.ListRefusingShards()))
 	s.Logger.Error("the transaction checksum is not zero, so all shards refuse clients while they complete their transactions; see `stillpoint shard recover --last-report`")
 	return storeReport(coordinator, report, update)
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,8 +22,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// maxShareRoundCount bounds how often a confirmation subtracts the total, which a share of an interrupted one can change.
-const maxShareRoundCount = 3
+// pendingSharesKey names a shareRequest, without Shards, that some shards may still lack.
+const pendingSharesKey = system.SharedPrefix + "pending-shares"
 
 // shareMethod needs base.FeatureTransactionChecksum. It returns the highest record.Header.ShareNumber of the shards.
 var shareMethod = transport.Method[shareRequest, uint64]{Name: "recovery.add_shares"}
@@ -36,6 +37,11 @@ type shareRequest struct {
 }
 
 func (s *Service) handleShareRequest(_ context.Context, request shareRequest) (uint64, error) {
+	if request.Number != 0 {
+		if err := fault.Inject("recovery.add_share"); err != nil {
+			return 0, err
+		}
+	}
 	numbers := make([]uint64, len(request.Shards))
 	var commands errgroup.Group
 	for index, shard := range request.Shards {
@@ -43,7 +49,7 @@ func (s *Service) handleShareRequest(_ context.Context, request shareRequest) (u
 			share := record.ComputeShare(request.Total, request.Number, shard, s.getShardCount())
 			result, err := s.Store.Execute(base.NewGroupID(request.Generation, shard), kv.EncodeShareCommand(request.Number, share))
 			numbers[index] = result.Number
-			return cmp.Or(err, fault.Inject("recovery.share_added"))
+			return err
 		})
 	}
 	err := commands.Wait()
@@ -57,10 +63,45 @@ func (s *Service) addShares(ctx context.Context, coordinator *cluster.Coordinato
 	defer cancel()
 	// A shard ignores a command with number 0, and returns its last number.
 	lastNumber, err := s.sendShares(ctx, coordinator, shareRequest{Generation: generation})
-	if err == nil {
-		_, err = s.sendShares(ctx, coordinator, shareRequest{Generation: generation, Total: total, Number: max(lastNumber+1, uint64(fault.Now().UnixMilli()))})
+	if err != nil {
+		return err
 	}
-	return err
+	request := shareRequest{Generation: generation, Total: total, Number: max(lastNumber+1, uint64(fault.Now().UnixMilli()))}
+	value, _ := json.Marshal(request) // It has only numbers.
+	if err := coordinator.Update(system.Update{Puts: []system.Put{{Key: pendingSharesKey, Value: value}}}); err != nil {
+		return err
+	}
+	return s.finishShares(ctx, coordinator)
+}
+
+// finishShares gives all shards the pending shares, which replace the mark, and adds them to the recorded total. If that
+// becomes zero, a repair is confirmed. The caller holds s.mutex.
+func (s *Service) finishShares(ctx context.Context, coordinator *cluster.Coordinator) error {
+	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+	defer cancel()
+	document := coordinator.GetTopology().Documents[pendingSharesKey]
+	if document == nil {
+		return nil
+	}
+	var request shareRequest
+	report, err := loadFinalReport(coordinator)
+	if err = cmp.Or(err, json.Unmarshal(document, &request)); err == nil && request.Generation == coordinator.GetTopology().Generation {
+		_, err = s.sendShares(ctx, coordinator, request)
+	}
+	if err != nil {
+		return err
+	}
+	current, update := coordinator.GetTopology(), system.Update{Deletes: []string{pendingSharesKey}}
+	if request.Generation != current.Generation {
+		return coordinator.Update(update)
+	}
+	update.Deletes = append(update.Deletes, topology.PartialTransactionsKey)
+	if recorded, _ := getRecordedTotal(current); recorded+request.Total != 0 {
+		update.Puts = []system.Put{recordTotal(current, recorded+request.Total, current.ListRefusingShards())}
+	} else {
+		report.RepairTime, update.Deletes = fault.Now().UTC(), append(update.Deletes, topology.NonzeroChecksumKey)
+	}
+	return storeReport(coordinator, report, update)
 }
 
 // sendShares repeats request for all shards until it succeeds or ctx ends.
@@ -104,13 +145,18 @@ func (s *Service) acceptPartial(context.Context, admin.Empty) (admin.Empty, erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	coordinator := s.Member.GetCoordinator()
-	if _, err := loadFinalReport(coordinator); err != nil || len(coordinator.GetTopology().ListRefusingShards()) == 0 {
+	if _, err := loadFinalReport(coordinator); err != nil {
 		return admin.Empty{}, err
 	}
-	return admin.Empty{}, coordinator.Update(system.Update{Puts: []system.Put{recordNonzeroChecksum(coordinator.GetTopology(), nil)}})
+	current := coordinator.GetTopology()
+	if len(current.ListRefusingShards()) == 0 {
+		return admin.Empty{}, coordinator.Confirm()
+	}
+	recorded, _ := getRecordedTotal(current)
+	return admin.Empty{}, coordinator.Update(system.Update{Puts: []system.Put{recordTotal(current, recorded, nil)}})
 }
 
-// confirmRepair makes the total zero. It leaves a total alone that the operator cannot have been told of.
+// confirmRepair subtracts the recorded total. Any further loss, of which the operator cannot know, stays in the checksum.
 func (s *Service) confirmRepair(ctx context.Context, _ admin.Empty) (admin.Empty, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -125,27 +171,38 @@ func (s *Service) confirmRepair(ctx context.Context, _ admin.Empty) (admin.Empty
 		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the recovered shards refuse clients, so they cannot have been repaired; run `stillpoint shard recover --accept-partial` first")
 	case !current.HasPartialTransactions():
 		return admin.Empty{}, coordinator.Confirm()
-	case hasChecksum(current):
-		if err := s.subtractTotal(ctx, coordinator, current.Generation); err != nil {
-			return admin.Empty{}, fmt.Errorf("the repair is not confirmed: %w", err)
-		}
+	case !hasChecksum(current):
+		report.RepairTime = fault.Now().UTC()
+		return admin.Empty{}, storeReport(coordinator, report, system.Update{Deletes: []string{topology.PartialTransactionsKey}})
 	}
-	if coordinator.GetTopology().Generation != current.Generation {
-		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "a restore has replaced the repaired data")
+	if err := s.subtractRecordedTotal(ctx, coordinator, current.Generation); err != nil {
+		return admin.Empty{}, fmt.Errorf("the confirmation has not ended; run the command again: %w", err)
 	}
-	report.RepairTime = fault.Now().UTC()
-	return admin.Empty{}, storeReport(coordinator, report, system.Update{Deletes: []string{topology.PartialTransactionsKey, topology.NonzeroChecksumKey}})
+	total, err := s.computeTotal(ctx, current.Generation)
+	if total != 0 {
+		s.requestCheck()
+		err = admin.Errorf(admin.ErrConflict, "the reported transactions count as repaired, but further ones are partial; see `stillpoint shard recover --last-report`")
+	}
+	return admin.Empty{}, err
 }
 
-func (s *Service) subtractTotal(ctx context.Context, coordinator *cluster.Coordinator, generation base.Generation) error {
-	total, err := s.computeTotal(ctx, generation)
-	for roundCount := 0; err == nil && roundCount < maxShareRoundCount; roundCount++ {
-		if err = s.addShares(ctx, coordinator, generation, -total); err == nil {
-			total, err = s.computeTotal(ctx, generation)
+func (s *Service) subtractRecordedTotal(ctx context.Context, coordinator *cluster.Coordinator, generation base.Generation) error {
+	if err := s.finishShares(ctx, coordinator); err != nil {
+		return err
+	}
+	current := coordinator.GetTopology()
+	if current.Generation != generation || !current.HasPartialTransactions() {
+		return nil
+	}
+	recorded, isRecorded := getRecordedTotal(current)
+	if !isRecorded { // No round has followed the mark yet.
+		var err error
+		if recorded, err = s.computeTotal(ctx, generation); err != nil {
+			return err
 		}
-		if total == 0 {
+		if err := coordinator.Update(system.Update{Puts: []system.Put{recordTotal(current, recorded, nil)}}); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(err, fmt.Errorf("the transaction checksum is still %v", total))
+	return s.addShares(ctx, coordinator, generation, -recorded)
 }

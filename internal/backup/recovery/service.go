@@ -528,7 +528,7 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	current := coordinator.GetTopology()
 	if len(current.ListUncheckedShards()) > 0 {
 		mayHaveUncountedParts := current.MayHavePartialTransactions() || !report.IsCounted && report.NeedsRepair()
-		update = report.applyVerdict(current, total == 0 && !mayHaveUncountedParts)
+		update = report.applyVerdict(current, total, mayHaveUncountedParts)
 	}
 	report.IsFinal, report.EndTime = true, fault.Now()
 	update.Puts = append(update.Puts, report.markUncountedFindings(current)...)

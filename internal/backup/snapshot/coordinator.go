@@ -184,6 +184,9 @@ func (c *coordinator) execute(action catalog.Action) {
 		c.stored = action.Catalog
 		c.answer(c.manager.OnStored)
 	case catalog.Stage:
+		if cut := action.Change.Cut; cut != nil && c.observeCut != nil {
+			c.observeCut(cut.Manifest)
+		}
 		result, err := c.stage(action)
 		c.answer(func(now catalog.Clock) []catalog.Action {
 			if c.manager.GetRepositoryError() == nil {
@@ -225,9 +228,6 @@ func (c *coordinator) execute(action catalog.Action) {
 	case catalog.MarkSlow:
 		c.logFailure("cannot mark a node as slow", c.system.SetSlow(action.Node, action.Duration))
 	case catalog.ReportAttempt:
-		if state := action.Attempt.State; state.HasCut() && c.observeCut != nil {
-			c.observeCut(state == catalog.StatePartial)
-		}
 		reportAttempt(c.config.Logger, &action)
 	case catalog.ReportRequest:
 		auditRequest(c.config.Logger, &action)

@@ -32,5 +32,5 @@ func (s *Service) AddDamageReporter(options repository.Options) repository.Optio
 	return options
 }
 
-// SetCutObserver makes the coordinator call observe after it has published a cut. Call it before the first term.
-func (s *Service) SetCutObserver(observe func(isPartial bool)) { s.observeCut = observe }
+// SetCutObserver makes the coordinator call observe before it stages a cut. Call it before the first term.
+func (s *Service) SetCutObserver(observe func(repository.Manifest)) { s.observeCut = observe }

@@ -63,7 +63,7 @@ type Service struct {
 	roundPermit *semaphore.Weighted
 	roundCount  uint64
 	// observeCut is the argument of SetCutObserver, or nil.
-	observeCut func(isPartial bool)
+	observeCut func(repository.Manifest)
 	// scrubMemory is half of config.Memory, because a check holds its buffer for a whole piece.
 	scrubMemory *memory.Account
 	// coordinator is nil unless this node is the coordinator.

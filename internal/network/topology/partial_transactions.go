@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -14,8 +15,8 @@ import (
 const (
 	// UncheckedShardsKey has the result of EncodeShards for the shards between their redo and the next checksum round.
 	UncheckedShardsKey = "shared/unchecked-shards"
-	// NonzeroChecksumKey exists while the total of the last checksum round is not zero. It has the result of EncodeShards for
-	// the shards that refuse clients for that reason. If it is lost, the next round or cut finds the total again.
+	// NonzeroChecksumKey exists while the total of the last checksum round is not zero. It has the result of
+	// EncodeNonzeroChecksum. If it is lost, the next round or cut finds the total again.
 	NonzeroChecksumKey = "shared/nonzero-checksum"
 	// ChecksumStartKey has the Unix time in milliseconds of the upgrade before which the checksum counts no transaction.
 	ChecksumStartKey = "shared/checksum-start"
@@ -41,10 +42,23 @@ func (t *Topology) ListRefusingShards() []base.ShardID {
 	return t.listShardsInDocument(NonzeroChecksumKey)
 }
 
+// EncodeNonzeroChecksum returns the document for total, and for the shards that refuse clients because of it.
+func (t *Topology) EncodeNonzeroChecksum(total uint64, refusingShards []base.ShardID) []byte {
+	return PendingRedo{Generation: t.Generation, Epoch: total, Shards: refusingShards}.Encode()
+}
+
+// GetRecordedTotal returns the total of NonzeroChecksumKey, which the last report explains, or 0 and false.
+func (t *Topology) GetRecordedTotal() (total uint64, isRecorded bool) {
+	if _, isRecorded = t.findShardBits(NonzeroChecksumKey, t.Generation); isRecorded {
+		total = binary.LittleEndian.Uint64(t.Documents[NonzeroChecksumKey][8:])
+	}
+	return total, isRecorded
+}
+
 // HasPartialTransactions reports whether the current generation has a nonzero checksum, or the mark.
 func (t *Topology) HasPartialTransactions() bool {
-	_, isNonzero := t.findShardBits(NonzeroChecksumKey, t.Generation)
-	return isNonzero || t.MayHavePartialTransactions()
+	_, isRecorded := t.GetRecordedTotal()
+	return isRecorded || t.MayHavePartialTransactions()
 }
 
 // CountsTransactionsFrom reports whether the checksum counts every transaction from startTime on.

@@ -175,6 +175,11 @@ func TestFeedFollowsSnapshotsIntoANewSeriesAndRepository(t *testing.T) {
 		}
 	}
 
+	// The cluster cannot record its hold after that of the operator, and starts a new series.
+	cluster.MustRun("repository", "hold", ids[0], "--force", "--repository", cluster.Repository)
+	_, _ = cluster.RunAdmin(t.Context(), "snapshot", "hold", ids[2])
+	consumer.applyLines(lines, addSnapshot(), true)
+
 	consumer.repository = t.TempDir()
 	cluster.MustRunAdmin("snapshot", "settings", "--repository", consumer.repository)
 	if stderr := waitForExit(); !strings.Contains(stderr, "exit status 1") || !strings.Contains(stderr, "--from-repository") {

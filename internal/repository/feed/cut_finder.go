@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,9 +22,8 @@ type cutFinder struct {
 	checkTime time.Time
 	// isCopy has the series that were written while the current one had a running cluster.
 	isCopy map[string]bool
-	// noticedLocation is the repository in the last notice of the current series, if hasReadNotice.
+	// noticedLocation is the nodes' name for this repository, if that is another.
 	noticedLocation string
-	hasReadNotice   bool
 }
 
 func newCutFinder(ctx context.Context, options Options) (*cutFinder, error) {
@@ -38,11 +38,10 @@ func newCutFinder(ctx context.Context, options Options) (*cutFinder, error) {
 			return nil, err
 		}
 	}
-	finder := &cutFinder{
+	return &cutFinder{
 		Options: options, position: options.From, reader: repository.NewSeriesReader(source, series, options.From),
 		registers: new(witness.Client).GetReaderStore(options.Location, options.From.GetClusterID()), isCopy: map[string]bool{},
-	}
-	return finder, finder.checkLocation(ctx)
+	}, nil
 }
 
 // searchCut returns the next cut of the current series or of the one that continues it, or nil if there is none yet.
@@ -68,7 +67,7 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 
 func (c *cutFinder) enterSeries(series string) {
 	c.Warn(fmt.Sprintf("the cluster has left series %s, and the feed continues in series %s", c.reader.Series, series))
-	c.reader, c.hasReadNotice = repository.NewSeriesReader(c.Source, series, c.position), false
+	c.reader = repository.NewSeriesReader(c.Source, series, c.position)
 }
 
 // skipCutOfCopy returns next, unless another cluster took it after the chosen series had branched off. It then returns the first cut of that series.
@@ -140,6 +139,10 @@ func selectNextSeries(successors []repository.Successor, target string) string {
 // hasSeriesEnded reports whether the cluster that started the current series has itself started successor, or has
 // stopped claiming its incarnation.
 func (c *cutFinder) hasSeriesEnded(ctx context.Context, successor repository.Successor) (bool, error) {
+	// A cluster leaves a series that an operator has written to.
+	if head, err := c.Source.ReadHead(ctx, c.reader.Series); head.IsRetired || err != nil {
+		return head.IsRetired, err
+	}
 	start, err := repository.NewSelector(c.Source).DescribeStart(ctx, c.reader.Series)
 	if err != nil {
 		return false, err
@@ -147,22 +150,24 @@ func (c *cutFinder) hasSeriesEnded(ctx context.Context, successor repository.Suc
 	return c.registers.HasLeftSeries(ctx, start.StartTime, successor.EndTime, successor.IsFork)
 }
 
-// checkLocation fails if the cluster has moved to another repository while the feed ran. A notice that the feed finds at
-// its start may only have another name for this repository, or this may be a copy.
+// checkLocation fails if the feed would wait for a cluster that has moved to another repository. A notice alone does not
+// prove that, because the nodes may have another name for this one.
 func (c *cutFinder) checkLocation(ctx context.Context) error {
-	notice, err := c.registers.ReadNotice(ctx, c.reader.Series)
-	if err != nil {
-		return nil // A reader of cuts needs no access to the registers.
-	}
-	isNew, isFirst := notice.Repository != "" && notice.Repository != c.noticedLocation, !c.hasReadNotice
-	c.noticedLocation, c.hasReadNotice = notice.Repository, true
-	if !isNew || repository.IsSameLocation(notice.Repository, c.Location) {
+	notice, _ := c.registers.ReadNotice(ctx, c.reader.Series) // A reader of cuts needs no access to the registers.
+	if notice.Repository == "" || notice.Repository == c.noticedLocation || repository.IsSameLocation(notice.Repository, c.Location) {
 		return nil
 	}
 	message := fmt.Sprintf("the cluster now writes to the repository %.200q; give that as --repository, and this one as --from-repository", notice.Repository)
-	if !isFirst {
-		return errors.New(message)
+	if c.Follows {
+		// A claim may have been on its way when the cluster moved.
+		for range 2 {
+			if hasEnded, err := c.hasSeriesEnded(ctx, repository.Successor{IsFork: true}); hasEnded || err != nil {
+				return cmp.Or(err, errors.New(message))
+			}
+		}
+	} else {
+		c.Warn(message)
 	}
-	c.Warn(message)
+	c.noticedLocation = notice.Repository
 	return nil
 }

@@ -47,6 +47,9 @@ Its time is limited to 30 s, because it stops a serving cluster, and would other
 
 - The gate was first only where the redo's was, at plain requests and at the start of a transaction. A read-only `TXN` passed it and returned half a
   transaction: during a redo, only the shard's silence had stopped those reads.
+- A round was assumed to succeed wherever shards have leaders. An independent model showed that with round trips of 80 ms it never does: the recovered
+  shards never served, and the retries marked one coordinator after another as slow. Rounds now back off, one that only a restart asks for is given up after three
+  failures, `--accept-partial` skips one, and the shards of a late redo serve before theirs.
 - The heuristics that set `unlisted_until` looked replaceable. They also tell the redo that evidence may be missing, which keeps it from undoing a write,
   and they are all that a cluster has before `upgrade finalize`. They stay. The code that followed the mark through restores and recoveries is gone.
 

@@ -78,6 +78,9 @@ restore a COMPLETE cut or give --accept-partial. Cuts are then PARTIAL until --c
 		if err == nil && options.acceptsPartial {
 			_, err = recovery.AcceptPartialRoute.Call(command.Context(), client, admin.Empty{})
 			report.RefusingShards = nil
+			if last, lastErr := recovery.ReportRoute.Call(command.Context(), client, admin.Empty{}); lastErr == nil && len(report.Shards) == 0 {
+				report = last
+			}
 		}
 		if err != nil {
 			return err
@@ -134,7 +137,11 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 	}
 	display := newProgress(command)
 	defer display.Finish()
-	for !report.IsFinal {
+	for isAdvised := false; !report.IsFinal; {
+		if report.ChecksumError != "" && !isAdvised {
+			display.Printf("%s", describeChecksumError(report))
+			isAdvised = true
+		}
 		display.Update("waiting for %d shards to complete their transactions", len(report.Shards))
 		_ = syncutil.Sleep(ctx, statusPollInterval)
 		report, err = recovery.ReportRoute.Call(ctx, client, admin.Empty{})
@@ -222,7 +229,14 @@ func printSuspects(output io.Writer, suspects []recovery.Suspect) {
 	}
 }
 
+func describeChecksumError(report recovery.Report) string {
+	return "The check of the transactions fails as a snapshot would (" + report.ChecksumError + "). Remove the cause, or run `stillpoint shard recover --accept-partial` to serve without it."
+}
+
 func printRecovery(output io.Writer, report recovery.Report) {
+	if report.ChecksumError != "" {
+		_, _ = fmt.Fprintln(output, describeChecksumError(report))
+	}
 	if report.IsLate {
 		_, _ = fmt.Fprintf(output, "The transaction checksum was not zero at %s, as after a start from volume snapshots of different instants.\n", report.CopyStartTime.Format(time.RFC3339))
 	} else if !report.CopyStartTime.IsZero() {

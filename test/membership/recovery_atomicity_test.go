@@ -247,3 +247,19 @@ func checkAtomicity(t *testing.T, c *clustertest.Cluster, keys ...string) error 
 	}
 	return nil
 }
+
+func TestOperatorLetsRecoveredShardsServeIfChecksumRoundsFail(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	keys := []string{findHashTag(c, 1), findHashTag(c, 3)}
+	setAtomically(t, c, "1", keys...)
+	killNodes(c, 3)
+	for _, id := range []base.NodeID{1, 2} {
+		c.SetFaultPoints(c.FindNode(id), fault.Point{Name: "recovery_point.member.acquire", Action: fault.ActionFail})
+	}
+	recovered := startRecovery(t, c)
+	waitForReport(t, c)
+	testkit.WaitUntil(t, "the report to have the failure of a round", func() bool { return mustReadLastReport(t, c).ChecksumError != "" })
+	c.MustRunAdmin("shard", "recover", "--accept-partial")
+	c.Must(errors.Join(<-recovered, checkAtomicity(t, c, keys...)))
+}

@@ -110,7 +110,7 @@ func TestStartFromCopiesReportsATransactionThatItCannotComplete(t *testing.T) {
 	expectCut(t, u.Cluster, true)
 }
 
-func TestKnownIssueCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
+func TestLimitCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, "1")
 	for _, node := range u.Nodes() {

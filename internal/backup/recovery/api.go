@@ -66,6 +66,8 @@ type Report struct {
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// HasPartialTransactions is set while cuts are PARTIAL.
 	HasPartialTransactions bool `json:"has_partial_transactions,omitempty"`
+	// ChecksumError says why the last checksum round has failed, while the report awaits one.
+	ChecksumError string `json:"checksum_error,omitempty"`
 	// RefusingShards serve no client until a restore or AcceptPartialRoute.
 	RefusingShards []base.ShardID `json:"refusing_shards,omitempty"`
 
@@ -128,7 +130,7 @@ var (
 	StartRoute = admin.Route[Request, Report]{Method: http.MethodPost, Path: "/v1/recovery/start", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true}
 	// ReportRoute returns the report of the last recovery.
 	ReportRoute = admin.Route[admin.Empty, Report]{Method: http.MethodGet, Path: "/v1/recovery/report", Role: auth.RoleAdmin, RunsOnCoordinator: true}
-	// AcceptPartialRoute lets recovered shards serve although transactions are partial.
+	// AcceptPartialRoute lets recovered shards serve although transactions are partial, or not checked yet.
 	AcceptPartialRoute = admin.Route[admin.Empty, admin.Empty]{
 		Method: http.MethodPost, Path: "/v1/recovery/accept-partial", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
 	}

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -18,8 +22,21 @@ import (
 // The total of the transaction checksum decides whether all transactions are whole. The topology only keeps the result of
 // the last round, so the coordinator repeats the round whenever that result may be outdated.
 
-// checksumTimeout bounds one round, which needs a leader for every shard.
-const checksumTimeout = 10 * time.Second
+const (
+	// checksumTimeout bounds one round, which needs a leader for every shard.
+	checksumTimeout = 10 * time.Second
+	// A round is a barrier, and one that fails holds writes and marks nodes as slow. The delay after it doubles up to maxRoundDelay.
+	maxRoundDelay = 30 * time.Second
+	// maxRoundFailureCount ends a requested check. The next cut has the total too.
+	maxRoundFailureCount = 3
+)
+
+// roundFailure describes the rounds that have failed on this node since the last successful one.
+type roundFailure struct {
+	err       error
+	count     int
+	retryTime time.Time
+}
 
 func hasChecksum(current *topology.Topology) bool {
 	return current.ClusterVersion.Supports(base.FeatureTransactionChecksum)
@@ -45,7 +62,7 @@ func (s *Service) observeCut(manifest repository.Manifest) {
 
 func (s *Service) needsCheck(current *topology.Topology) bool {
 	isRequested := s.isCheckRequested.Load() && !current.IsReplacing // A redo would keep a restore from fencing the shards.
-	isUnfinished := current.MayHavePartialTransactions() || len(current.ListUncheckedShards()) > 0 || current.Documents[pendingSharesKey] != nil
+	isUnfinished := current.MayHavePartialTransactions() || current.AwaitsChecksum() || current.Documents[pendingSharesKey] != nil
 	return hasChecksum(current) && (isRequested || isUnfinished)
 }
 
@@ -63,6 +80,24 @@ func (s *Service) computeTotal(ctx context.Context, generation base.Generation) 
 	return round.Total, nil
 }
 
+// computeTotalWithBackoff is computeTotal for a caller that repeats it.
+func (s *Service) computeTotalWithBackoff(ctx context.Context, coordinator *cluster.Coordinator, generation base.Generation) (record.Checksum, error) {
+	previous := cmp.Or(s.roundFailure.Load(), &roundFailure{})
+	for time.Now().Before(previous.retryTime) || slices.Contains(slices.Collect(maps.Values(listLeaders(coordinator))), 0) {
+		if err := syncutil.Sleep(ctx, pollInterval); err != nil {
+			return 0, err
+		}
+	}
+	total, err := s.computeTotal(ctx, generation)
+	if err == nil || errors.Is(err, errSuperseded) {
+		s.roundFailure.Store(nil)
+		return total, err
+	}
+	s.Logger.Warn("a checksum round has failed", "error", err)
+	s.roundFailure.Store(&roundFailure{err, previous.count + 1, time.Now().Add(min(time.Second<<min(previous.count, 5), maxRoundDelay))})
+	return 0, err
+}
+
 // checkTransactions runs a round while no report is pending. A total that no report explains starts a redo.
 func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Coordinator) (err error) {
 	report, err := loadReport(coordinator)
@@ -76,11 +111,13 @@ func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Co
 		return s.finishShares(ctx, coordinator)
 	}
 	s.isCheckRequested.Store(false)
-	defer func() { s.isCheckRequested.CompareAndSwap(false, err != nil) }()
-	total, err := s.computeTotal(ctx, before.Generation)
+	total, err := s.computeTotalWithBackoff(ctx, coordinator, before.Generation)
 	if err != nil {
+		failure := s.roundFailure.Load()
+		s.isCheckRequested.CompareAndSwap(false, failure == nil || failure.count < maxRoundFailureCount)
 		return err
 	}
+	defer func() { s.isCheckRequested.CompareAndSwap(false, err != nil) }()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := coordinator.GetTopology()
@@ -89,7 +126,7 @@ func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Co
 		return cmp.Or(err, errSuperseded)
 	}
 	recorded, isRecorded := getRecordedTotal(current)
-	hasMark, followsRedo := current.MayHavePartialTransactions(), len(current.ListUncheckedShards()) > 0
+	hasMark, followsRedo := current.MayHavePartialTransactions(), current.AwaitsChecksum()
 	isExplained := followsRedo || hasMark && !isRecorded
 	switch isNew := total != recorded && total != 0 && !isExplained; {
 	case isNew && current.IsReplacing:
@@ -112,7 +149,7 @@ func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Co
 // applyVerdict returns the update that stores the total of a round. If that follows a redo, the findings of r are made
 // to agree with it, and the shards that r has re-formed keep refusing clients unless all transactions are whole.
 func (r *Report) applyVerdict(current *topology.Topology, total record.Checksum, mayHaveUncountedParts bool) system.Update {
-	followsRedo := len(current.ListUncheckedShards()) > 0
+	followsRedo := current.AwaitsChecksum()
 	// The total includes whatever part of the pending shares has outlasted the redo.
 	update := system.Update{Deletes: []string{topology.UncheckedShardsKey, pendingSharesKey}}
 	if total == 0 && !mayHaveUncountedParts {

@@ -77,7 +77,7 @@ func compactNames(names []TransactionID) (kept []TransactionID, omittedCount int
 
 // isRedoUnchecked reports whether a shard awaits a redo, or the checksum round after it.
 func isRedoUnchecked(current *topology.Topology) bool {
-	return len(current.GetPendingRedo().Shards)+len(current.ListUncheckedShards()) > 0
+	return len(current.GetPendingRedo().Shards) > 0 || current.AwaitsChecksum()
 }
 
 // runUnlessSuperseded calls update unless a later recovery may have rolled back the shards that the redo of pending has read or changed.
@@ -95,7 +95,11 @@ func (s *Service) endRedo(coordinator *cluster.Coordinator, pending topology.Pen
 	return s.runUnlessSuperseded(coordinator, pending, func() error {
 		update := system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}}
 		if current := coordinator.GetTopology(); hasChecksum(current) {
-			update.Puts = []system.Put{{Key: topology.UncheckedShardsKey, Value: current.EncodeShards(append(current.ListUncheckedShards(), pending.Shards...))}}
+			unchecked := current.ListUncheckedShards()
+			if !isLateRedo(pending) { // The shards of a late redo serve whatever the total is, and have served before.
+				unchecked = append(unchecked, pending.Shards...)
+			}
+			update.Puts = []system.Put{{Key: topology.UncheckedShardsKey, Value: current.EncodeShards(unchecked)}}
 		}
 		return coordinator.Update(update)
 	})

@@ -488,7 +488,7 @@ func TestRedoTakesTheWritesFromAShardWithAnIntent(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRedoAddsACreditToAKeyThatHadJustExpired(t *testing.T) {
+func TestLimitRedoAddsACreditToAKeyThatHadJustExpired(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		c := newRedoCluster(t, 0)
@@ -505,7 +505,7 @@ func TestKnownIssueRedoAddsACreditToAKeyThatHadJustExpired(t *testing.T) {
 	testkit.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T) {
+func TestLimitGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		const deposit = "{b}1 IFABSENT {b} SET {b} 100"

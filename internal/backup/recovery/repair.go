@@ -140,20 +140,31 @@ func loadFinalReport(coordinator *cluster.Coordinator) (Report, error) {
 	return report, err
 }
 
-// acceptPartial lets the recovered shards serve. The total stays as it is.
+// acceptPartial lets the shards serve once their redo has ended. The total stays as it is.
 func (s *Service) acceptPartial(context.Context, admin.Empty) (admin.Empty, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	coordinator := s.Member.GetCoordinator()
-	if _, err := loadFinalReport(coordinator); err != nil {
+	report, err := loadReport(coordinator)
+	if err != nil {
 		return admin.Empty{}, err
 	}
 	current := coordinator.GetTopology()
-	if len(current.ListRefusingShards()) == 0 {
-		return admin.Empty{}, coordinator.Confirm()
+	if len(current.GetPendingRedo().Shards) > 0 {
+		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the redo has not ended yet; it needs a leader for every shard")
 	}
-	recorded, _ := getRecordedTotal(current)
-	return admin.Empty{}, coordinator.Update(system.Update{Puts: []system.Put{recordTotal(current, recorded, nil)}})
+	var update system.Update
+	if recorded, isRecorded := getRecordedTotal(current); isRecorded {
+		update.Puts = []system.Put{recordTotal(current, recorded, nil)}
+	}
+	if current.AwaitsChecksum() {
+		// Rounds may never succeed, so the findings decide until a cut shows the total.
+		report.IsCounted = false
+		update.Deletes, update.Puts = []string{topology.UncheckedShardsKey}, append(update.Puts, report.markUncountedFindings(current)...)
+		defer s.changes.Notify()
+		s.requestCheck()
+	}
+	return admin.Empty{}, storeReport(coordinator, report, update)
 }
 
 // confirmRepair subtracts the recorded total. Any further loss, of which the operator cannot know, stays in the checksum.

@@ -87,6 +87,7 @@ type Service struct {
 	// requestCheck sets isCheckRequested, and notifies checkRequests.
 	isCheckRequested atomic.Bool
 	checkRequests    syncutil.Notifier
+	roundFailure     atomic.Pointer[roundFailure]
 }
 
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -483,10 +484,11 @@ func (s *Service) runNextStep(ctx context.Context, coordinator *cluster.Coordina
 	}
 }
 
-// checkReportUnchanged returns errSuperseded if a recovery, a redo or a repair has started since report was loaded.
+// checkReportUnchanged returns errSuperseded if a recovery, a redo, an acceptance or a repair has started since report was loaded.
 func checkReportUnchanged(coordinator *cluster.Coordinator, report Report) error {
 	stored, err := loadReport(coordinator)
 	isSame := stored.StartTime.Equal(report.StartTime) && stored.CopyStartTime.Equal(report.CopyStartTime) && stored.RepairTime.Equal(report.RepairTime)
+	isSame = isSame && stored.IsCounted == report.IsCounted
 	if err == nil && (!isSame || len(coordinator.GetTopology().GetPendingRedo().Shards) > 0) {
 		err = errSuperseded
 	}
@@ -511,8 +513,8 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	result.addResult(searchResult{Suspects: report.Transactions})
 	report.Transactions = result.Suspects
 	var total record.Checksum
-	if len(coordinator.GetTopology().ListUncheckedShards()) > 0 {
-		if total, err = s.computeTotal(ctx, report.Generation); err != nil {
+	if coordinator.GetTopology().AwaitsChecksum() {
+		if total, err = s.computeTotalWithBackoff(ctx, coordinator, report.Generation); err != nil {
 			return err
 		}
 	}
@@ -526,7 +528,7 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	}
 	var update system.Update
 	current := coordinator.GetTopology()
-	if len(current.ListUncheckedShards()) > 0 {
+	if current.AwaitsChecksum() {
 		mayHaveUncountedParts := current.MayHavePartialTransactions() || !report.IsCounted && report.NeedsRepair()
 		update = report.applyVerdict(current, total, mayHaveUncountedParts)
 	}

@@ -77,6 +77,9 @@ func (s *Service) getLastReport(context.Context, admin.Empty) (Report, error) {
 	_, isExact, err := selectFindings(coordinator, report)
 	report.IsFinal, report.IsReplaced = !report.isPending() && !isUnchecked && !isRedoUnchecked(current), !isExact
 	report.describeCluster(current)
+	if failure := s.roundFailure.Load(); failure != nil && current.AwaitsChecksum() {
+		report.ChecksumError = failure.err.Error()
+	}
 	return report, err
 }
 

@@ -126,7 +126,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	isCopyMarked := c.config.IsCopyMarked() // It is cleared after the topology has changed.
 	topology := c.system.GetTopology()
 	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
-		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards)+len(topology.ListUncheckedShards()) > 0}
+		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0 || topology.AwaitsChecksum()}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	description.IsNetworkOverloaded = c.system.IsNetworkOverloaded()
 	if isBarrierEnabled {

@@ -7,7 +7,7 @@ import (
 )
 
 // LostHistoriesKey names the document of Topology.Documents that has the LostHistory of shards that await
-// their redo. It needs base.ClusterVersion3.
+// their redo.
 const LostHistoriesKey = "shared/lost-histories"
 
 // LostHistory is what the cluster knew about the log of a group when it was re-formed.

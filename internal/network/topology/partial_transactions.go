@@ -13,7 +13,8 @@ import (
 
 // These documents of Topology.Documents need base.FeatureTransactionChecksum.
 const (
-	// UncheckedShardsKey has the result of EncodeShards for the shards between their redo and the next checksum round.
+	// UncheckedShardsKey exists between a redo and the next checksum round. It has the result of EncodeShards for the
+	// shards that refuse clients meanwhile.
 	UncheckedShardsKey = "shared/unchecked-shards"
 	// NonzeroChecksumKey exists while the total of the last checksum round is not zero. It has the result of
 	// EncodeNonzeroChecksum. If it is lost, the next round or cut finds the total again.
@@ -21,6 +22,12 @@ const (
 	// ChecksumStartKey has the Unix time in milliseconds of the upgrade before which the checksum counts no transaction.
 	ChecksumStartKey = "shared/checksum-start"
 )
+
+// AwaitsChecksum reports whether the current generation has UncheckedShardsKey.
+func (t *Topology) AwaitsChecksum() bool {
+	_, isFound := t.findShardBits(UncheckedShardsKey, t.Generation)
+	return isFound
+}
 
 // IsUnchecked reports whether ListUncheckedShards has group. t may be nil.
 func (t *Topology) IsUnchecked(group base.GroupID) bool {
@@ -82,10 +89,10 @@ func (t *Topology) MayHavePartialTransactions() bool {
 	return bytes.Equal(t.Documents[PartialTransactionsKey], EncodePartialTransactions(t.Generation))
 }
 
-// UnmarkedCutsKey names the document of Topology.Documents that holds UnmarkedCuts. Only the change to base.ClusterVersion3 writes it.
+// UnmarkedCutsKey names the document of Topology.Documents that holds UnmarkedCuts.
 const UnmarkedCutsKey = "shared/unmarked-cuts"
 
-// UnmarkedCuts describes the cuts that may have partial transactions, but precede base.ClusterVersion3 and so have no mark.
+// UnmarkedCuts describes the cuts that may have partial transactions, but are of cluster version 2 and so have no mark.
 type UnmarkedCuts struct {
 	StartTime      time.Time       `json:"start_time"`
 	EndTime        time.Time       `json:"end_time"`

@@ -86,7 +86,7 @@ func TestRecoveryDiscardsOnlyTheUncommittedEntriesOfADeposedLeader(t *testing.T)
 	}
 }
 
-func TestKnownIssueRecoveryKeepsTheUncommittedEntriesOfARestartedLeader(t *testing.T) {
+func TestLimitRecoveryKeepsTheUncommittedEntriesOfARestartedLeader(t *testing.T) {
 	var violation error
 	if recoverWithUncommittedEntry(t, 0, 1, 0, true) != 1 {
 		violation = errors.New("the re-formed group has applied an entry that its later leader may have replaced")

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,4 +53,25 @@ func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
 	waitForLog(t, r.rolledBack, "no node that saw this one stop has answered")
 	time.Sleep(3 * time.Second)
 	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
+}
+
+// The clone's disks and flags equal those of its original after a reboot.
+func TestKnownIssueCloneOfAStoppedClusterTakesItsPlace(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	series, store := getSeries(r.MustCreateSnapshot()), openWitnessStore(getStatus(t, r.Cluster))
+	r.saveVolumes(r.Nodes()...)()
+	r.Must(r.StartNodes())
+	hasTakenSeries := getSeries(r.MustCreateSnapshot()) == series
+	r.KillNodes()
+	r.acceptDisks(r.holder)
+	r.Must(errors.Join(r.holder.Start(), r.holder.WaitUntilListening(clustertest.NewContext(t))))
+	mustRecover(t, r.Cluster)
+	fence, err := store.ReadValue(t.Context(), store.GetFenceName())
+	r.Must(err)
+	var violation error
+	if hasTakenSeries && fence.Version != "" {
+		violation = fmt.Errorf("the clone has continued series %s, and has fenced its original", series)
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
@@ -98,6 +99,8 @@ type reformRequest struct {
 	// Topology is the encoded topology that Plan was made for.
 	Topology []byte
 	Plan     RecoveryPlan
+	// MayTakeIncarnation lets the re-formed group fence the lost nodes, even if they renew the incarnation meanwhile.
+	MayTakeIncarnation bool
 }
 
 func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVersion uint64) (inventory, error) {
@@ -184,7 +187,7 @@ func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topol
 	}
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()
-	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, reformRequest{current.EncodeDelta(0), plan})
+	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, reformRequest{current.EncodeDelta(0), plan, s.Witness.HasHeldIncarnation(current)})
 	return err
 }
 
@@ -194,7 +197,10 @@ func (s *Service) checkCanFence(ctx context.Context, current *topology.Topology)
 	if s.Witness.HasHeldIncarnation(current) {
 		return nil
 	}
-	if isQuiet, err := s.Witness.GetStore(current).ObserveIncarnation(ctx); !isQuiet && err == nil {
+	isQuiet, err := s.Witness.GetStore(current).ObserveIncarnation(ctx)
+	if isQuiet {
+		s.Witness.SetOwnedScope(witness.GetScope(current))
+	} else if err == nil {
 		return admin.Errorf(admin.ErrConflict, "a coordinator of this cluster still writes to the repository, so the lost nodes are running; "+
 			"stop them and run the command again, or, if these nodes are copies, stop them and run `stillpoint node fork`")
 	}
@@ -207,6 +213,9 @@ func (s *Service) handleReform(_ context.Context, from base.NodeID, request refo
 	planned, err := topology.Decode(request.Topology)
 	if from == 0 || err != nil {
 		return struct{}{}, cmp.Or(err, system.ErrCallerNotMember)
+	}
+	if request.MayTakeIncarnation {
+		s.Witness.SetOwnedScope(witness.GetScope(planned))
 	}
 	editor := planned.Edit()
 	request.Plan.EditTopology(editor)

@@ -88,7 +88,8 @@ type Client struct {
 
 type objectKey struct{ location, name string }
 
-// SetOwnedScope records that the cluster of this process has held the incarnation of scope since the process started.
+// SetOwnedScope records that the cluster of this process has held the incarnation of scope since the process
+// started, or has observed that it may take it.
 func (c *Client) SetOwnedScope(scope Scope) { c.ownedScope.Store(&scope) }
 
 // HasHeldIncarnation reports whether SetOwnedScope was last called with the scope of current.

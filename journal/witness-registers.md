@@ -19,7 +19,8 @@ rolled-back node took that for "no record" ([bug 1040](bugs/1040-delete-markers-
 
 A reader finds the last number by doubling and bisection, and then caches it, so a read is three GETs. The last proves the mount.
 My first version searched one number at a time, and took four round trips to see a new fence. With 4.5 s for each request, a cut-off side then outlasted the
-fence's wait. It now asks for the next two numbers at once, and takes one round trip, as the listing did.
+fence's wait. Asking for the next two numbers at once still failed sometimes, because a recovery writes two fences, and a new
+coordinator also listed the names of 0.2.1. A read that times out now returns the newest fence that it has seen, which suffices to stop granting leases.
 
 ## Other listings
 

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -58,11 +59,13 @@ func (h *Holder) readFence(ctx context.Context, current *topology.Topology) (fen
 	return h.readFenceWithTimeout(ctx, current, witness.Timeout)
 }
 
+// readFenceWithTimeout may return an earlier fence than the newest together with an error.
 func (h *Holder) readFenceWithTimeout(ctx context.Context, current *topology.Topology, timeout time.Duration) (published fence, err error) {
 	store := h.Witness.GetStore(current).WithTimeout(timeout)
 	value, err := store.ReadValue(driver.WithStallTimeout(ctx, timeout), store.GetFenceName())
-	if err == nil && value.Version != "" {
-		_, err = fmt.Sscanf(value.Version, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
+	if value.Version != "" {
+		_, scanErr := fmt.Sscanf(value.Version, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
+		err = cmp.Or(err, scanErr)
 	}
 	return published, err
 }

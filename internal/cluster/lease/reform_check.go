@@ -157,11 +157,9 @@ func (h *Holder) readReformFence(startTime time.Time, timeout time.Duration) {
 	timer := time.AfterFunc(witness.Timeout, func() { check.markAsEnded(startTime) })
 	published, err := h.readFenceWithTimeout(h.Context, h.GetTopology(), timeout)
 	timer.Stop()
-	if err != nil {
-		return
-	}
 	if published.version > h.GetTopology().Version+reform.RecoveryGap/2 && !h.prober.ReachesNodes(published.author) {
-		err = errFenced
+		check.storeResult(startTime, errFenced)
+	} else if err == nil {
+		check.storeResult(startTime, nil)
 	}
-	check.storeResult(startTime, err)
 }

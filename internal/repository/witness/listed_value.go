@@ -57,21 +57,6 @@ func (s session) readListedValue(name string) (value Value, err error) {
 	return value, err
 }
 
-// readBothFormats reads the register name and the listed value of that name concurrently.
-func readBothFormats[Contents any](s session, name string) (last entry[Contents], listed Value, err error) {
-	var reads errgroup.Group
-	reads.Go(func() (err error) {
-		listed, err = s.readListedValue(name)
-		return err
-	})
-	reads.Go(func() (err error) {
-		last, err = readLastEntry[Contents](s, name)
-		return err
-	})
-	err = reads.Wait()
-	return last, listed, err
-}
-
 // writeListedValue does nothing once the upgrade is finalized.
 func (s session) writeListedValue(name string, value Value) error {
 	if !s.writesListedValues {

@@ -52,8 +52,8 @@ func (s session) readEntry(register string, index uint64) ([]byte, error) {
 	return data, err
 }
 
-// findLastEntry searches from the index known. It needs one round trip if the register has one further entry, because
-// a fence takes effect only on a node that reads it in time, and otherwise at least two.
+// findLastEntry searches from the index known. After an error it returns the last entry that it has read, if any.
+// Its first round trip reads two entries, because a fence takes effect only on a node that reads it in time.
 func (s session) findLastEntry(register string, known uint64) (index uint64, data []byte, err error) {
 	var next [2][]byte
 	var reads errgroup.Group
@@ -63,43 +63,48 @@ func (s session) findLastEntry(register string, known uint64) (index uint64, dat
 			return err
 		})
 	}
-	switch index, err = known, reads.Wait(); {
-	case err != nil:
+	switch err = reads.Wait(); {
 	case next[1] != nil:
-		index, err = driver.FindLastNumber(known+2, func(index uint64) (bool, error) {
-			data, err := s.readEntry(register, index)
-			return data != nil, err
+		index, data = known+2, next[1]
+		_, err = driver.FindLastNumber(index, func(later uint64) (bool, error) {
+			laterData, err := s.readEntry(register, later)
+			if laterData != nil {
+				index, data = later, laterData
+			}
+			return laterData != nil, err
 		})
+		return index, data, err
 	case next[0] != nil:
-		return known + 1, next[0], nil
-	}
-	// Each of these reads proves that the directory was still mounted when the next entry was absent.
-	switch {
+		return known + 1, next[0], err
 	case err != nil:
-	case index == 0:
-		_, err = s.findMarker()
-	default:
-		if data, err = s.readEntry(register, index); data == nil && err == nil {
-			return s.findLastEntry(register, 0)
-		}
+		return 0, nil, err
 	}
-	return index, data, err
+	// These reads prove that the directory was still mounted when the next entry was absent.
+	if known == 0 {
+		_, err = s.findMarker()
+		return 0, nil, err
+	}
+	if data, err = s.readEntry(register, known); data == nil && err == nil {
+		return s.findLastEntry(register, 0)
+	}
+	return known, data, err
 }
 
-// readLastEntry returns an entry that was the last one at some time during the call.
+// readLastEntry returns an entry that was the last one at some time during the call. With an error it may return an
+// earlier one.
 func readLastEntry[Contents any](s session, register string) (entry[Contents], error) {
 	key := objectKey{s.location, s.formatEntryName(register, 0)}
 	known, _ := s.client.indexes.LoadOrStore(key, uint64(0))
 	index, data, err := s.findLastEntry(register, known.(uint64))
 	last := entry[Contents]{register: register, index: index}
-	if err != nil {
+	if data == nil {
 		return last, err
 	}
 	s.client.indexes.Store(key, index)
-	if err := decodeEnvelope(data, entryKind, &last.contents); err != nil && index > 0 {
+	if err := decodeEnvelope(data, entryKind, &last.contents); err != nil {
 		last.damage = fmt.Errorf("%s: %w", s.formatEntryName(register, index), err)
 	}
-	return last, nil
+	return last, err
 }
 
 // appendNext creates the entry after e. It returns driver.ErrExists if another writer has done so.

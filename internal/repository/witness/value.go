@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"path"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Value is the contents of a register that any coordinator may write.
@@ -20,14 +22,30 @@ func (s Store) GetFenceName() string { return path.Join(s.scope.ID, "fence") }
 // GetPauseName returns the name of the value that pauses the writes of nodes without a coordinator.
 func (s Store) GetPauseName() string { return fmt.Sprint("write-pause-", s.scope.GetNumber()) }
 
-// ReadValue returns the value of name with the highest version.
+type storedValue struct {
+	Value
+	// SupersedesListedValue is set if the value was written after the upgrade from release 0.2.1 was finalized.
+	SupersedesListedValue bool `json:"supersedes_listed_value,omitempty"`
+}
+
+// ReadValue returns the value of name with the highest version. With an error it may return an earlier one.
 func (s Store) ReadValue(ctx context.Context, name string) (value Value, err error) {
 	err = s.runSession(ctx, func(s session) error {
-		last, listed, err := readBothFormats[Value](s, name)
-		if value = last.contents; listed.Version > value.Version {
+		var listed Value
+		var listing errgroup.Group
+		listing.Go(func() (err error) {
+			listed, err = s.readListedValue(name)
+			return err
+		})
+		last, err := readLastEntry[storedValue](s, name)
+		value, err = last.contents.Value, cmp.Or(err, last.damage)
+		if err != nil || last.contents.SupersedesListedValue {
+			return err
+		}
+		if err = listing.Wait(); listed.Version > value.Version {
 			value = listed
 		}
-		return cmp.Or(err, last.damage)
+		return err
 	})
 	return value, err
 }
@@ -38,11 +56,11 @@ func (s Store) WriteValue(ctx context.Context, name string, value Value) error {
 		if err := s.writeListedValue(name, value); err != nil {
 			return err
 		}
-		return updateRegister(s, name, func(last entry[Value]) error {
+		return updateRegister(s, name, func(last entry[storedValue]) error {
 			if last.contents.Version >= value.Version {
 				return nil
 			}
-			return last.appendNext(s, value)
+			return last.appendNext(s, storedValue{value, !s.writesListedValues})
 		})
 	})
 }

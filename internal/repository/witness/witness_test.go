@@ -14,6 +14,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -205,6 +206,41 @@ func TestObservationEndsOnceItsResultIsKnown(t *testing.T) {
 					t.Fatalf("isQuiet = %t after %v with error %v, expected %t after %v", isQuiet, time.Since(startTime), err, !test.isRenewed, test.expectedDuration)
 				}
 			})
+		})
+	}
+}
+
+// slowDriver answers one read within Timeout, and no listing.
+type slowDriver struct{ driver.Driver }
+
+func (d slowDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	if err := syncutil.Sleep(ctx, Timeout*9/10); err != nil {
+		return 0, err
+	}
+	return d.Driver.ReadAt(ctx, name, buffer, offset)
+}
+
+func (slowDriver) List(ctx context.Context, _ string, _ func(string, int64) error) error {
+	return syncutil.Sleep(ctx, time.Hour)
+}
+
+func TestNewFencesAreSeenInOneRoundTrip(t *testing.T) {
+	for fenceCount := 1; fenceCount <= 5; fenceCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			current := newTopology(t, 4)
+			for version := range fenceCount {
+				mustSucceed(t, openStore(current).WriteValue(t.Context(), "fence", Value{Version: fmt.Sprint(version + 1)}))
+			}
+			client := Client{OpenDriver: func(ctx context.Context, location string, _ *memory.Account) (driver.Driver, error) {
+				opened, err := driver.Open(ctx, location)
+				return slowDriver{opened}, err
+			}}
+			for readCount := 1; 2*readCount <= fenceCount+1; readCount++ {
+				value, err := client.GetStore(current).ReadValue(t.Context(), "fence")
+				if expected := fmt.Sprint(min(2*readCount, fenceCount)); value.Version != expected {
+					t.Errorf("read %d of %d fences has version %q with error %v, expected %s", readCount, fenceCount, value.Version, err, expected)
+				}
+			}
 		})
 	}
 }

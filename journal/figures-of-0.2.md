@@ -106,3 +106,77 @@ measured apart. caa0af4 was slower here than on the first machine, so the gain i
 
 `windows/writes`, `failures/failover`, `peers/unpipelined`, `workloads/get`, `workloads/mget` and the restore ran once. For lack of time,
 `backup/dense`, etcd, the peers' snapshots, the peers with a merchant account and the plots were not run on this commit.
+
+## Transfers and writes, beside 0.1
+
+Three nodes and 90 shards. The two versions ran alternately under the same generator, each load for 4 s.
+
+    stillpoint dev --nodes 3 --shards 90 --dir ./cluster --server-argument=--transaction-retention=2s &
+    stillpoint bench --dir ./cluster --chains 0 --warmup 4s --duration 4s FLAGS
+
+For transfers, `FLAGS` starts with `--workload ledger --opening-balance 1000000`. Each transfer then spans four shards, and half of them
+involve one merchant account. The short retention makes the servers reclaim ids during the run.
+
+| Transfer p99, ms | Further flags | 0.1 | 0.2 |
+|---|---|---|---|
+| 2,000/s | `--rate 2000` | 8.6 [7.8-9.4] | 3.9 [3.5-4.7] |
+| 8,000/s, 30% of them on the merchant | `--rate 8000 --merchant-fraction 0.3` | 16.9 [14.4-18.0] | 7.2 [6.3-8.0] |
+| The same with nearly empty accounts | and `--opening-balance 300` in place of the above | 759 [691-1,381] | 8.2 [8.2-13.4] |
+
+The closed loops have no merchant: `--peak --concurrency N --accounts 200000 --merchant-fraction 0`.
+
+| Transfers in flight | Figure | 0.1 | 0.2 |
+|---|---|---|---|
+| 512 | Per second | 34,200 [31,200-36,100] | 64,700 [60,000-66,500] |
+| | Per server CPU-second | 3,440 [3,230-3,710] | 4,440 [3,970-4,520] |
+| | p99, ms | 22.0 [21.6-27.0] | 15.3 [15.0-15.8] |
+| 8,192 | Per second | 122,000 [118,000-132,000] | 181,000 [140,000-206,000] |
+| | Per server CPU-second | 5,660 [5,430-5,920] | 7,230 [6,370-8,370] |
+| | p99, ms | 110 [108-110] | 79 [70-116] |
+
+| `SET` | Figure | 0.1 | 0.2 |
+|---|---|---|---|
+| `--rate 2000` | p99, ms | 2.3 [2.0-4.5] | 1.8 [1.7-1.9] |
+| `--rate 11250` | p99, ms | 3.3 [2.9-5.2] | 3.1 [2.5-3.1] |
+| | Per server CPU-second | 3,380 [3,350-3,380] | 3,510 [3,420-3,540] |
+| `--peak --concurrency 65536 --connections 16 --preload` | Millions a second | 2.09 [1.58-2.15] | 1.89 [1.86-2.11] |
+| | Per server CPU-second | 122,000 [109,000-123,000] | 114,000 [106,000-120,000] |
+| | p99, ms | 63 [63-204] | 68 [68-124] |
+
+`workloads/get` read 1.94 M keys a second at a p99 of 5.3 ms, and `workloads/mget` 5.42 M in groups of ten at 5.4 ms.
+
+## Cost of the fixes of 0.2.1
+
+The same cluster and commands, on another 32-core machine. The versions alternated five times, and each ran these loads in turn on one cluster.
+Other tenants took CPU time from half of the runs.
+
+| Load | Figure | 0.2.0 | 0.2.1 |
+|---|---|---|---|
+| 8,000 transfers/s, 30% of them on the merchant | p99, ms | 9.6 [7.9-15.6] | 10.9 [9.1-69.9] |
+| 512 transfers in flight | Per second | 53,700 [39,500-66,000] | 52,300 [33,500-58,000] |
+| 8,192 transfers in flight | Per second | 170,000 [86,000-190,000] | 130,000 [94,000-137,000] |
+| | Per server CPU-second | 7,310 [4,510-7,620] | 5,170 [4,150-5,340] |
+| | p99, ms | 83 [77-192] | 111 [102-147] |
+| Peak `SET`s | Millions a second | 1.16 [0.83-1.83] | 0.76 [0.52-0.88] |
+| | p99, ms | 175 [89-319] | 538 [332-795] |
+
+The peak of transfers fell when each shard began to log the whole write set of a transaction, which `shard recover` needs to complete it.
+Up to 39,000 `SET`s of a run had to be resent with 0.2.0, and 73,000 to 243,000 with 0.2.1. The cause is unknown. On a new cluster, 0.2.1 wrote 1.97 M [1.83-2.03] a second
+in three runs of 8 s, at a p99 of 70 ms [69-80].
+
+A snapshot now rereads its pieces. On a busy machine, `snapshot create` took 0.35 s at 10 MB, 2.4 s at 500 MB and 3.9 s at 1.5 GB, against 0.15 s.
+The other times until COMPLETE on this page do not include that.
+
+## 0.2.1 beside the checksum, the declared identity and the split packages
+
+The same loads in turn on one cluster, with one build of `bench`. The commits alternated three times; each cell has the runs in order.
+
+| Load | Figure | d1f43de | 2ef9c5a |
+|---|---|---|---|
+| 8,000 transfers/s, 30% of them on the merchant | p99, ms | 9.8; 8.7; 8.8 | 9.5; 9.9; 11.5 |
+| 512 transfers in flight | Per second | 48,000; 60,500; 53,800 | 52,500; 57,600; 48,200 |
+| 8,192 transfers in flight | Per second | 111,000; 121,000; 97,000 | 123,000; 126,000; 128,000 |
+| | Per server CPU-second | 4,600; 4,840; 4,510 | 4,900; 5,080; 5,250 |
+| Peak `SET`s | Millions a second | 1.06; 0.45; 0.50 | 0.41; 0.52; 1.32 |
+
+None of these changes aimed at speed, and the cause of the higher peak was not looked for. The hot account's p99 may be about 1 ms worse.

@@ -54,6 +54,14 @@ Real nodes would have noticed the changed source and staged again, but the coord
 
 `test/mutation/checksum_test.go` has eleven mutants, eight of which the simulator's assertion finds.
 
+An independent test found another false alarm. The model has one use of an id, so it reverses the terms of each committed record that a redo replaces. But an id can be used
+again after its retention, and a home that falls back to an old cut then has the first use, whose parts stay applied. Equal digests did not tell the cases apart.
+The redo now also requires that the home was re-formed between the two attempts, and that the first record is in the open bucket. An id that was reused across a recovery, whose home
+later falls back by more than the retention, can still give a false alarm.
+
+That test also showed that rounds which blame members without limit move the coordinator every few seconds if all links are slow. They now blame only while
+a recovery prevents cuts, and only for their first failures.
+
 On real processes, a 0.2.1 cluster was upgraded and then finalized at its peak of 26,000 transfers a second, with a cut each second, and a node was killed.
 `snapshot verify` computed the total 0 for all 8 cuts before and all 21 after.
 

@@ -18,6 +18,10 @@ import (
 // checksumRoundTimeout bounds one attempt after its barrier. The members' own timeouts are shorter.
 const checksumRoundTimeout = time.Minute
 
+// maxBlamedRoundCount is enough to find a few slow members. If all links are slow, further blame would
+// only move leaderships, and the coordinator, without end.
+const maxBlamedRoundCount = 9
+
 // ChecksumRound is the transaction checksum of all shards of Generation at one instant.
 type ChecksumRound struct {
 	Generation base.Generation
@@ -52,20 +56,35 @@ func (c *coordinator) runChecksumRound(ctx context.Context) (ChecksumRound, erro
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(system.ErrNotCoordinator) })()
+	var failure *barrier.Failure
 	for {
 		generation, status := c.runRoundAttempt(ctx)
-		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnChecksumRoundEnded(now, status) })
+		c.reportRoundAttempt(status)
 		if status.Failure == nil {
 			return ChecksumRound{generation, *status.Checksum}, nil
+		}
+		if failure == nil || status.Failure.Cause != barrier.CauseCanceled {
+			failure = status.Failure
 		}
 		delay := barrier.MinHoldInterval / 4
 		if status.Failure.Cause != barrier.CauseHoldRate {
 			delay += rand.N(barrier.MinHoldInterval) // A cut that is due sometimes gets its turn.
 		}
 		if syncutil.Sleep(ctx, delay) != nil {
-			return ChecksumRound{}, fmt.Errorf("compute the transaction checksum: %s: %w", status.Failure, context.Cause(ctx))
+			return ChecksumRound{}, fmt.Errorf("compute the transaction checksum: %s: %w", failure, context.Cause(ctx))
 		}
 	}
+}
+
+// reportRoundAttempt blames a member only while a recovery prevents cuts, which otherwise find the slow ones.
+func (c *coordinator) reportRoundAttempt(status *barrier.Status) {
+	if status.Failure == nil {
+		c.roundFailureCount = 0
+	} else if status.Failure.Node != 0 && status.Failure.Cause != barrier.CauseHoldRate {
+		c.roundFailureCount++
+	}
+	mayBlame := c.roundFailureCount <= maxBlamedRoundCount && c.describeCluster().IsRecovering
+	c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnChecksumRoundEnded(now, status, mayBlame) })
 }
 
 func (c *coordinator) runRoundAttempt(ctx context.Context) (base.Generation, *barrier.Status) {

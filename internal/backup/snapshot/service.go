@@ -58,10 +58,12 @@ type Service struct {
 	// member takes part in cuts, and roundMember in the attempts of ComputeChecksum.
 	member, roundMember *member
 	checksums           *checksum.Exchange
-	// round is the running attempt of ComputeChecksum, or nil. roundPermit allows one, and guards roundCount.
-	round       atomic.Pointer[roundAttempt]
-	roundPermit *semaphore.Weighted
-	roundCount  uint64
+	// round is the running attempt of ComputeChecksum, or nil. roundPermit allows one, and guards roundCount
+	// and roundFailureCount, which counts the failures of members since the last success.
+	round             atomic.Pointer[roundAttempt]
+	roundPermit       *semaphore.Weighted
+	roundCount        uint64
+	roundFailureCount int
 	// observeCut is the argument of SetCutObserver, or nil.
 	observeCut func(repository.Manifest)
 	// scrubMemory is half of config.Memory, because a check holds its buffer for a whole piece.

@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -35,13 +36,18 @@ func (r *shardRecords) countCommit(key AttemptKey, participants []record.Partici
 	r.addToSum(-record.SumTerms(key.Slot, key.GetAttempt(r.group), participants))
 }
 
-// uncountReplacedCommit reverses countCommit for the record that the redo of key replaces, if that commits an
-// earlier attempt of the same transaction. Any other commit is an earlier use of the id, whose parts stay.
-func (r *shardRecords) uncountReplacedCommit(replaced *record.Transaction, key AttemptKey, digest record.Digest, participants []record.Participant) {
-	isSameTransaction := replaced.Digest == digest && replaced.Attempt.Generation == r.group.Generation()
-	if isSameTransaction && replaced.Outcome == record.OutcomeCommitted {
-		r.addToSum(record.SumTerms(key.Slot, replaced.Attempt, participants))
-	}
+// uncountCommit reverses countCommit.
+func (r *shardRecords) uncountCommit(homeSlot base.Slot, attempt record.Attempt, participants []record.Participant) {
+	r.addToSum(record.SumTerms(homeSlot, attempt, participants))
+}
+
+// isDiscardedCommit reports whether earlier, a record in bucket, is a commit that a recovery has discarded, and
+// that the attempt later with digest has repeated. The only other way for a committed id to get a later attempt is the
+// end of its retention. Then the parts of earlier stay applied, and so must its terms.
+func (t *idTable) isDiscardedCommit(earlier *record.Transaction, bucket record.Bucket, later record.Attempt, digest record.Digest) bool {
+	isRepeated := earlier.Outcome == record.OutcomeCommitted && earlier.Digest == digest
+	isReformedBetween := earlier.Attempt.Generation == later.Generation && later.Term-earlier.Attempt.Term >= ReformedTermGap
+	return isRepeated && isReformedBetween && bucket == t.records.header.OpenBucket
 }
 
 func (r *shardRecords) addToSum(addend record.Checksum) {

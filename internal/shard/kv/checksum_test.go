@@ -6,10 +6,16 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+// reformedSequence is that of an attempt after a recovery of its home.
+const reformedSequence = 100
+
 // newCountedAction returns an action of the counted attempt with sequence. All have the same id.
 func newCountedAction(sequence uint64, kind ActionKind, text string) *Action {
 	action := newTestAction(1, kind, text)
 	action.Key.Sequence = record.CountedFlag | sequence
+	if sequence == reformedSequence {
+		action.Key.Term += ReformedTermGap
+	}
 	return action
 }
 
@@ -63,14 +69,29 @@ func TestRedoCountsOnlyTheWritesThatItAppliesOrReverts(t *testing.T) {
 	p.expectSum(computeTestTerm(4))
 }
 
-func TestRedoneRecordReplacesTheTermsOfTheSameTransactionOnly(t *testing.T) {
-	p := newReplicaPair(t)
-	for _, sequence := range []uint64{1, 2, 2, 1} {
-		p.redoCountedAttempt(RedoRecord, sequence, "INCRBY a 1", AttemptKey{})
+func TestRedoneRecordReversesOnlyACommitThatARecoveryDiscarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequence   uint64
+		text       string
+		isReversed bool
+	}{
+		"resent after a recovery":    {reformedSequence, "INCRBY a 1", true},
+		"reused after the retention": {2, "INCRBY a 1", false},
+		"other operations":           {reformedSequence, "INCRBY b 1", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newReplicaPair(t)
+			expected := -computeTestTerm(test.sequence)
+			if !test.isReversed {
+				expected -= computeTestTerm(1)
+			}
+			for range 2 {
+				p.redoCountedAttempt(RedoRecord, 1, "INCRBY a 1", AttemptKey{})
+				p.redoCountedAttempt(RedoRecord, test.sequence, test.text, AttemptKey{})
+				p.expectSum(expected)
+			}
+		})
 	}
-	p.expectSum(-computeTestTerm(2))
-	p.redoCountedAttempt(RedoRecord, 3, "INCRBY b 1", AttemptKey{})
-	p.expectSum(-computeTestTerm(2) - computeTestTerm(3))
 }
 
 func TestShareIsAddedOnce(t *testing.T) {

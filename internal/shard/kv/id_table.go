@@ -136,7 +136,9 @@ func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
 	for index, part := range set.Parts {
 		participants[index].Slot, _ = base.GetSlotRange(part.Shard, t.records.shardCount)
 	}
-	t.records.uncountReplacedCommit(&existing, action.Key, set.Digest, participants)
+	if t.isDiscardedCommit(&existing, bucket, attempt, set.Digest) {
+		t.records.uncountCommit(action.Key.Slot, existing.Attempt, participants)
+	}
 	t.records.countCommit(action.Key, participants)
 	t.evidence.addWriteSet(action)
 	t.evidence.addHome(action.ID, attempt, participants)

@@ -81,11 +81,17 @@ func TestDeleteAndPruneKeepWhatOthersNeed(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithoutPoints(t, devcluster.Options{})
 	ids, digests := c.takeSeries(5)
-	filesBefore := listFiles(c.Repository)
+	// The claims under witness/ change every few seconds, whatever the commands do.
+	listBackupFiles := func() map[string]int64 {
+		sizes := listFiles(c.Repository)
+		maps.DeleteFunc(sizes, func(path string, _ int64) bool { return strings.HasPrefix(path, "witness/") })
+		return sizes
+	}
+	filesBefore := listBackupFiles()
 	dryRun := c.runDeletion("prune", "--keep-last", "2", "--dry-run")
 	c.runDeletion("delete", ids[0], "--dry-run")
-	if !slices.Equal(dryRun.DeletedIDs, ids[:3]) || !maps.Equal(filesBefore, listFiles(c.Repository)) {
-		t.Fatalf("the dry run selected %v, expected %v and no change to the repository", dryRun.DeletedIDs, ids[:3])
+	if filesAfter := listBackupFiles(); !slices.Equal(dryRun.DeletedIDs, ids[:3]) || !maps.Equal(filesBefore, filesAfter) {
+		t.Fatalf("the dry run selected %v and left the files %v, expected %v and %v", dryRun.DeletedIDs, filesAfter, ids[:3], filesBefore)
 	}
 	c.runDeletion("prune")
 	c.expectIntact(digests, ids...)

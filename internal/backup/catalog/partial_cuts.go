@@ -1,6 +1,9 @@
 package catalog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const partialReason = "the cut may have only a part of some transactions; see `stillpoint shard recover --last-report`"
 
@@ -20,4 +23,15 @@ func (w *WindowState) recordCutState(isPartial bool) {
 		w.CompleteTime = w.LatestTime
 	}
 	w.IsPartial = isPartial
+}
+
+// SetPartialSnapshots ends Header.MayLackPartialFlags. ids has the snapshots whose manifests are PARTIAL.
+func (m *Manager) SetPartialSnapshots(now Clock, ids []string) []Action {
+	c, isPartial := &m.catalog, convertToSet(ids)
+	m.now, c.Snapshots, c.MayLackPartialFlags = now, slices.Clone(c.Snapshots), false
+	for index, snapshot := range c.Snapshots {
+		c.Snapshots[index].IsPartial = snapshot.IsPartial || isPartial[snapshot.ID]
+	}
+	m.markChanged()
+	return m.advance()
 }

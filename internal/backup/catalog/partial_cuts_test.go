@@ -59,3 +59,25 @@ func TestPointRequestAddsNoSnapshot(t *testing.T) {
 		t.Errorf("snapshots = %+v and attempts = %+v, expected only a recovery point", c.stored.Snapshots, outcome.Attempts)
 	}
 }
+
+func TestRetentionWaitsForThePartialFlagsOfRelease021(t *testing.T) {
+	c := newTestCluster(t)
+	c.takeSnapshot()
+	c.takeSnapshot()
+	c.stored.KeepsPartialFlags = false
+	c.replaceManager()
+	c.updateSettings(func(settings *Settings) { settings.Retention.KeepLast = 1 })
+	c.runFor(time.Minute)
+	c.run(c.manager.SetPartialSnapshots(c.now, []string{c.stored.Head.Cut.ID}), nil)
+	c.runFor(time.Minute)
+	if ids := c.stored.SelectExpired(c.stored.Settings.Retention); len(ids) > 0 {
+		t.Errorf("expired snapshots = %v, expected none", ids)
+	}
+	if latest, _ := c.stored.FindLatest(); len(c.stored.Snapshots) != 2 || latest != c.stored.Snapshots[0] {
+		t.Fatalf("snapshots = %+v, expected the COMPLETE one as the latest, and the PARTIAL one", c.stored.Snapshots)
+	}
+	c.takeSnapshot()
+	if c.runFor(time.Minute); len(c.stored.Snapshots) != 1 {
+		t.Errorf("snapshots = %+v, expected only the new one", c.stored.Snapshots)
+	}
+}

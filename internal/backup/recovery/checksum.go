@@ -110,6 +110,9 @@ func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Co
 		defer s.mutex.Unlock()
 		return s.finishShares(ctx, coordinator)
 	}
+	if err := s.waitForCopyMarkers(ctx, coordinator); err != nil {
+		return err
+	}
 	s.isCheckRequested.Store(false)
 	total, err := s.computeTotalWithBackoff(ctx, coordinator, before.Generation)
 	if err != nil {
@@ -129,7 +132,7 @@ func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Co
 	hasMark, followsRedo := current.MayHavePartialTransactions(), current.AwaitsChecksum()
 	isExplained := followsRedo || hasMark && !isRecorded
 	switch isNew := total != recorded && total != 0 && !isExplained; {
-	case isNew && current.IsReplacing:
+	case isNew && (current.IsReplacing || s.hasCopyMarker(ctx, current)):
 		return errSuperseded
 	case isNew:
 		return s.scheduleLateRedo(coordinator, report)

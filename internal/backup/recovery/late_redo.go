@@ -1,9 +1,13 @@
 package recovery
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -25,11 +29,7 @@ func isLateRedo(pending topology.PendingRedo) bool { return pending.StartMillis 
 // scheduleLateRedo also makes the cluster unhealthy. The round after the redo records the new total. The caller holds s.mutex.
 func (s *Service) scheduleLateRedo(coordinator *cluster.Coordinator, previous Report) error {
 	current := coordinator.GetTopology()
-	var shards []base.ShardID
-	for shard := range current.Shards {
-		shards = append(shards, shard)
-	}
-	report, update, err := planRedoOfCopies(coordinator, previous, shards, lateRedoStartMillis)
+	report, update, err := planRedoOfCopies(coordinator, previous, listAllShards(current), lateRedoStartMillis)
 	if err != nil {
 		return err
 	}
@@ -88,4 +88,22 @@ func wouldOverwrite(records record.Getter, shard base.ShardID, writeSet []byte) 
 		}
 	}
 	return false, err
+}
+
+// hasCopyMarker reports whether a node is about to ask for the redo of its shards, which completes more than a late one.
+func (s *Service) hasCopyMarker(ctx context.Context, current *topology.Topology) bool {
+	states := s.collectMarkerStates(ctx, current, listAllShards(current))
+	return slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state markerState) bool { return state.LastNodeID != 0 })
+}
+
+// waitForCopyMarkers returns once no node has one, or a redo awaits its round.
+func (s *Service) waitForCopyMarkers(ctx context.Context, coordinator *cluster.Coordinator) (err error) {
+	for err == nil && !coordinator.GetTopology().AwaitsChecksum() && s.hasCopyMarker(ctx, coordinator.GetTopology()) {
+		err = syncutil.Sleep(ctx, time.Second)
+	}
+	return err
+}
+
+func listAllShards(current *topology.Topology) []base.ShardID {
+	return slices.Sorted(maps.Keys(maps.Collect(current.Shards)))
 }

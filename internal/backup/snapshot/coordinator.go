@@ -102,6 +102,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	go c.followOwnership()
 	go c.scrubSuspectedPaths()
+	go c.restorePartialFlags()
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()
 	c.runScrubSchedule()

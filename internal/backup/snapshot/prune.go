@@ -99,6 +99,9 @@ func (c *coordinator) prune(ctx context.Context, request PruneRequest) (DeleteRe
 	if err != nil {
 		return DeleteResponse{}, err
 	}
+	if stored.MayLackPartialFlags {
+		return DeleteResponse{}, admin.Errorf(admin.ErrUnavailable, "the coordinator has not read the manifests from before the upgrade yet")
+	}
 	retention := stored.Settings.Retention
 	assignIfSet(&retention, request.Retention)
 	if err := retention.Validate(); err != nil {

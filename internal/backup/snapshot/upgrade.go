@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -109,4 +111,48 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 	}
 	slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(a.Number, b.Number) })
 	return snapshots, nil
+}
+
+// restorePartialFlags returns once the catalog knows which snapshots of release 0.2.1 are PARTIAL, or the term ends.
+func (c *coordinator) restorePartialFlags() {
+	for delay := catalogRetryInterval; c.getHeader().MayLackPartialFlags; delay = min(2*delay, time.Minute) {
+		ids, err := c.listPartialSnapshots()
+		if err == nil {
+			_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) { return c.manager.SetPartialSnapshots(now, ids), nil })
+		}
+		c.logFailure("retention waits until the manifests from before the upgrade have been read", err)
+		if err != nil && syncutil.Sleep(c.ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+func (c *coordinator) listPartialSnapshots() (ids []string, err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, collectionTimeout)
+	defer cancel()
+	header := c.getHeader()
+	// The flag only keeps other snapshots from being deleted, so it needs no trusted signature.
+	store, err := repository.Open(ctx, header.Repository, c.config.Keys.WithoutKeys())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = store.Close() }()
+	if _, err := store.ListClusters(ctx, header.Series); err != nil {
+		return nil, err // An unmounted repository would have an empty listing.
+	}
+	listing, err := store.ListSnapshots(ctx)
+	for _, unreadable := range listing.SelectCluster(header.Series).Unreadable {
+		if !repository.IsDamage(unreadable.Err) {
+			return nil, unreadable.Err
+		}
+	}
+	if decided, _ := repository.DecodeStatement(cmp.Or(header.Decision, &catalog.Decision{}).Encoded); decided.Manifest != nil {
+		listing.Manifests = append(listing.Manifests, *decided.Manifest)
+	}
+	for _, manifest := range listing.Manifests {
+		if manifest.IsPartial() {
+			ids = append(ids, manifest.ID)
+		}
+	}
+	return ids, err
 }

@@ -3,7 +3,7 @@ package repository
 const (
 	maxSmallPieceBytes      = 64 << 10
 	minSmallPieceCount      = 8
-	maxSmallPieceCacheBytes = 64 << 20
+	maxSmallPieceCacheBytes = 128 << 20
 )
 
 // shareSmallReads makes a scan read the small pieces of a long chain through a block cache. Each recovery

@@ -15,6 +15,9 @@ import (
 // maxTableCount bounds the tables of one manifest. Merging keeps the count near 20 at any size.
 const maxTableCount = 1024
 
+// maxLookupShardCount is the largest range of shards whose blocks are cached, because adjacent ranges share them.
+const maxLookupShardCount = 32
+
 // TableReference names a shard table and fixes its contents. The table is the object data/ID/NAME, and
 // has the form of a plaintext pack with one piece, whose records are the entries of all shards. So a
 // reader can stream a table, or look up one shard in it.
@@ -80,7 +83,7 @@ func (r *Repository) writeTable(ctx context.Context, id, name string, produce fu
 func (r *Repository) visitEntries(ctx context.Context, tables []TableReference, first, last base.ShardID, visit func(Shard) error) error {
 	iterators := make([]*Iterator, len(tables))
 	newIterator := NewPieceReader(r).NewIterator
-	if first == last {
+	if last-first < maxLookupShardCount {
 		newIterator = NewPieceReader(r).NewLookupIterator
 	}
 	// The iterators outlive this call, so they use ctx.

@@ -3,6 +3,7 @@ package contents
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -125,6 +126,15 @@ type shardReader struct {
 	required, optional *chainSeeker
 	// wasWritten is true if the last record that was read is in scanned, or has a committed intent.
 	wasWritten bool
+}
+
+// newReaders returns readers that share their optional pieces if those are the same, so that each block is read once.
+func (c comparisonPlan) newReaders(ctx context.Context, slots slotRange) (before, after *shardReader) {
+	before, after = c.before.newReader(ctx, slots), c.after.newReader(ctx, slots)
+	if slices.Equal(before.optional.unopened, after.optional.unopened) {
+		before.optional = after.optional
+	}
+	return before, after
 }
 
 func (p *shardPlan) newReader(ctx context.Context, slots slotRange) *shardReader {

@@ -104,7 +104,8 @@ func (s *changeScan) compareShards(ctx context.Context, before, after *Snapshot,
 				return err
 			}
 			defer s.memory.Release(memoryBytes)
-			comparison := rangeComparison{scan: s, slots: part, before: plan.before.newReader(partContext, part), after: plan.after.newReader(partContext, part)}
+			comparison := rangeComparison{scan: s, slots: part}
+			comparison.before, comparison.after = plan.newReaders(partContext, part)
 			err := s.visitRange(comparison.yieldChanges)
 			return cmp.Or(comparison.err, err)
 		})

@@ -5,10 +5,16 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+const (
+	chainBatchCount      = 32
+	chainBatchCacheBytes = 256 << 20
 )
 
 // shardRecords has the header, the votes and record.DueKeys of a chain, by record key. It is read-only.
@@ -23,9 +29,33 @@ func (s *Snapshot) FollowCut(previous *Snapshot) {
 		}
 		return byteCount
 	})
+	s.chainBatches = repository.NewCache[base.ShardID](chainBatchCacheBytes, func(shards []repository.Shard) (byteCount int64) {
+		for _, shard := range shards {
+			byteCount += pieceBytes * int64(len(shard.Pieces))
+		}
+		return byteCount
+	})
 	if previous != nil {
 		s.inheritedRecords = previous.shardRecords
 	}
+}
+
+// readShardInBatch also reads the chains of the adjacent shards. A lookup of each would scan a block of every table again.
+func (s *Snapshot) readShardInBatch(ctx context.Context, id base.ShardID) (repository.Shard, error) {
+	first := id - (id-1)%chainBatchCount
+	shards, err := s.chainBatches.LoadValue(first, func() (shards []repository.Shard, err error) {
+		last := min(first+chainBatchCount-1, base.ShardID(s.Manifest.ShardCount))
+		err = s.repository.VisitShardRange(ctx, s.Manifest, first, last, func(shard repository.Shard) error {
+			shard.Pieces = slices.Clone(shard.Pieces)
+			shards = append(shards, shard)
+			return nil
+		})
+		return shards, err
+	})
+	if err != nil {
+		return repository.Shard{}, err
+	}
+	return shards[id-first], nil
 }
 
 // readShardRecords reads only the pieces after the newest one at which the cut before s ended.

@@ -37,7 +37,8 @@ type Snapshot struct {
 	states             []lazyValue[*record.ShardState]
 	pendingStates      *repository.Cache[base.ShardID, *pendingState]
 	grantedIDs         lazyValue[[][]byte]
-	// shardRecords and inheritedRecords are nil without FollowCut. Their keys are the last pieces of chains.
+	// These caches are nil without FollowCut. The keys of chainBatches are first shards, and the others the last pieces of chains.
+	chainBatches                   *repository.Cache[base.ShardID, []repository.Shard]
 	shardRecords, inheritedRecords *repository.Cache[repository.Piece, shardRecords]
 	// exactComparisonBytes is the constant of that name, except in tests.
 	exactComparisonBytes int64
@@ -97,6 +98,9 @@ func OpenManifest(ctx context.Context, source *repository.Repository, manifest r
 func (s *Snapshot) ReadShard(ctx context.Context, id base.ShardID) (repository.Shard, error) {
 	if id >= 1 && int(id) <= len(s.format1Shards) {
 		return s.format1Shards[id-1], nil
+	}
+	if s.chainBatches != nil {
+		return s.readShardInBatch(ctx, id)
 	}
 	return s.chains.LoadValue(id, func() (repository.Shard, error) {
 		shard, err := s.repository.ReadShard(ctx, s.Manifest, id)

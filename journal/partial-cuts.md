@@ -46,7 +46,8 @@ Its time is limited to 30 s, because it stops a serving cluster, and would other
 ## Wrong guesses
 
 - The gate was first only where the redo's was, at plain requests and at the start of a transaction. A read-only `TXN` passed it and returned half a
-  transaction: during a redo, only the shard's silence had stopped those reads.
+  transaction: during a redo, only the shard's silence had stopped those reads. The simulation of whole nodes then found that the shard itself must check too,
+  because another node can have admitted a request just before the recovery.
 - A round was assumed to succeed wherever shards have leaders. An independent model showed that with round trips of 80 ms it never does: the recovered
   shards never served, and the retries marked one coordinator after another as slow. Rounds now back off, one that only a restart asks for is given up after three
   failures, `--accept-partial` skips one, and the shards of a late redo serve before theirs.

@@ -11,7 +11,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
 // sumHeaders returns the checksum once no transaction is pending.
@@ -113,5 +115,30 @@ func TestOnlyReformedShardsRefuseClientsAfterANonzeroTotal(t *testing.T) {
 		if refusing := editor.ListRefusingShards(); err != nil || !slices.Equal(refusing, expected) || !report.NeedsRepair() || isRedoUnchecked(editor.Topology) {
 			t.Errorf("refusing shards = %v, report = %+v, error = %v, expected %v and a time range", refusing, report, err, expected)
 		}
+	}
+}
+
+// Node 2 admits the requests, as it would just before it learns that shard 1 refuses clients.
+func TestRefusingShardAnswersNoRequestThatAnotherNodeHasAdmitted(t *testing.T) {
+	for _, refusal := range []error{nil, kv.ErrPartialTransactions} {
+		synctest.Test(t, func(t *testing.T) {
+			c, sent := newRedoCluster(t, 0), parsePayment("{c}1 IFGE {b} 0 INCRBY {b} -5 INCRBY {c} 5")
+			c.nodes[0].core.SetClientAccessCheck(func(base.GroupID) error { return refusal })
+			c.sendPayment(sent)
+			if c.runFor(5 * time.Second); sent.isCommitted != (refusal == nil) {
+				t.Errorf("committed = %t with the refusal %v", sent.isCommitted, refusal)
+			}
+			if refusal == nil {
+				return
+			}
+			c.expectValues("{b}", "", "{c}", "")
+			var readErr error
+			read := txn.NewRead(base.NewGroupID(1, 2), len(c.nodes), []kv.Operation{{Key: []byte("{b}")}})
+			read.Done = func(_ kv.Reply, err error) { readErr = err }
+			c.nodes[1].runInput(func() { c.nodes[1].core.BeginRead(read) })
+			if c.runFor(5 * time.Second); readErr == nil {
+				t.Error("the read-only transaction has not failed")
+			}
+		})
 	}
 }

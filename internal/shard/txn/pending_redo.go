@@ -15,7 +15,7 @@ func (c *Core) SetPendingRedoSource(isRedoPending func(base.GroupID) bool) {
 
 // SetClientAccessCheck takes kv.Config.CheckClientAccess. Call it before the first input.
 func (c *Core) SetClientAccessCheck(check func(base.GroupID) error) {
-	c.coordinatorRole.network.clientAccessCheck = check
+	c.coordinatorRole.network.clientAccessCheck, c.participantRole.network.clientAccessCheck = check, check
 }
 
 func (n *network) checkClientAccess(group base.GroupID) error {

@@ -118,7 +118,12 @@ func (r *participantRole) receivePacket(from base.NodeID, packet []byte) error {
 			return
 		}
 		switch received.kind {
-		case messagePrepare, messageWrite, messageRefuse:
+		case messagePrepare, messageWrite:
+			// A shard that refuses clients grants nothing new. The home then withdraws the attempt with messageRefuse.
+			if r.network.checkClientAccess(received.group) == nil {
+				r.participant.handleVoteRequest(from, received)
+			}
+		case messageRefuse:
 			r.participant.handleVoteRequest(from, received)
 		case messageForward:
 			r.participant.forwarder.handleForward(received)

@@ -102,18 +102,29 @@ func (r *rangeComparison) compareRecord() (isChanged bool, err error) {
 	if change.Kind == record.KindValue {
 		return true, nil
 	}
-	// A staged record can move to another bucket when its outcome is logged.
-	_, wasStagedCommit := r.before.plan.stagedCommits[string(change.Name)]
-	change.IsNewCommit = isCommitted(change.After) && !isCommitted(change.Before) && !wasStagedCommit
+	change.IsNewCommit = r.isNewCommit()
 	return !header.IsOmitted(change.RecordKey), nil
 }
 
-func isCommitted(state RecordState) bool {
-	if !state.Exists() {
+func (r *rangeComparison) isNewCommit() bool {
+	change, before := &r.change, r.before.plan
+	transaction := change.After.decodeTransaction()
+	if transaction.Outcome != record.OutcomeCommitted || change.Before.decodeTransaction().Outcome == record.OutcomeCommitted {
 		return false
 	}
-	transaction, _ := record.DecodeTransaction(state.Encoded) // Resolving the record has decoded it.
-	return transaction.Outcome == record.OutcomeCommitted
+	// A staged record can move to another bucket when its outcome is logged.
+	_, wasStagedCommit := before.stagedCommits[string(change.Name)]
+	// A restore or a rollback revives the buckets that were retired since its cut. A new generation can add ids to one.
+	wasRetired := before.state.Header.IsOmitted(change.RecordKey) && transaction.Attempt.Generation <= before.snapshot.Manifest.Generation
+	return !wasStagedCommit && !wasRetired
+}
+
+// decodeTransaction returns the zero Transaction if the record does not exist.
+func (r RecordState) decodeTransaction() (transaction record.Transaction) {
+	if r.Exists() {
+		transaction, _ = record.DecodeTransaction(r.Encoded) // Resolving the record has decoded it.
+	}
+	return transaction
 }
 
 // shardReader resolves ascending record keys of one cut, as a shardPlan says.

@@ -26,7 +26,7 @@ type Change struct {
 	Before, After RecordState
 	// IsExpired is true for a removed value whose expiry time had passed at the cut of After.
 	IsExpired bool
-	// IsNewCommit is true for the record of an id that is committed in the cut of After, and not in that of Before.
+	// IsNewCommit is true for the record of an id that is committed in the cut of After, and neither committed nor retired in that of Before.
 	// Across a restore, or if After is the earlier cut, it may also be true for an id that they have in different buckets.
 	IsNewCommit bool
 }

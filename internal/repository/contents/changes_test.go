@@ -43,7 +43,7 @@ func scanCut(t *testing.T, snapshot *Snapshot) scannedCut {
 	cut := scannedCut{snapshot, map[string]string{}, map[string]string{}}
 	mustSucceed(t, snapshot.ScanRecords(t.Context(), 0, base.SlotCount, func(recordKey, value []byte) error {
 		_, kind, name, err := record.ParseKey(recordKey)
-		if cut.records[string(recordKey)] = string(value); kind.IsTransaction() && isCommitted(RecordState{Encoded: value}) {
+		if cut.records[string(recordKey)] = string(value); kind.IsTransaction() && (RecordState{Encoded: value}).decodeTransaction().Outcome == record.OutcomeCommitted {
 			cut.commitKeys[string(name)] = string(recordKey)
 		}
 		return err
@@ -89,7 +89,11 @@ func expectChanges(t *testing.T, before, after scannedCut, options ChangeOptions
 			t.Fatalf("%s: record %q = %q, expected %q", description, key, patched[key], after.records[key])
 		}
 		beforeKey, afterKey := before.commitKeys[string(name)], after.commitKeys[string(name)]
-		isNew := afterKey != "" && beforeKey == ""
+		earlierState, err := before.getState(t.Context(), before.findShard(slot))
+		mustSucceed(t, err)
+		committed, _ := record.DecodeTransaction([]byte(after.records[afterKey]))
+		isRevived := earlierState.Header.IsOmitted([]byte(afterKey)) && committed.Attempt.Generation <= before.Manifest.Generation
+		isNew := afterKey != "" && beforeKey == "" && !isRevived
 		isOneHistory := before.Manifest.Generation == after.Manifest.Generation && before.Manifest.Precedes(after.Manifest)
 		if hasMoved := beforeKey != "" && afterKey != "" && afterKey != beforeKey; hasMoved && !isOneHistory {
 			continue

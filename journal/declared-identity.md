@@ -38,7 +38,7 @@ is no peer of the coordinator is covered only as of its last report, about 20 s 
 
 **Copies of a running cluster continue from the latest copy of each shard.** Each copy but the last is outdated, so in 0.2.1 a majority quarantined itself. Keeping just a majority is not
 possible for all groups at once, since a node is the oldest in one and needed in another. Instead, a declared copy overlooks what other copies have seen of it, and a replica does not campaign until it has every
-entry that any copy has committed. That requirement is not stored: if a node restarts before it has caught up, a later copy can stop as diverged.
+entry that any copy has committed. That requirement ends if its node stays silent for 15 s, and is not stored: if a node restarts before it has caught up, a later copy can stop as diverged.
 
 **An acceptance starts the check of transactions only if it was given in advance, or the disk is behind.** At first every acceptance did. An intact node whose peers were gone then served nothing, because that check needs a coordinator.
 
@@ -59,3 +59,4 @@ The first commit removed 2,795 lines of non-test code under `internal/` and adde
 - An accepted disk was behind again after a restart that preceded its first log write. It now stores the position that was given up.
 - An accepted old clone wrote its starts over the records of its stopped original, which then looked rolled back. It now writes none until its cluster holds an incarnation.
 - The observation left a gap in the records ([bug 1012](bugs/1012-rollback-during-the-observation.md)), and disks of 0.1 skipped them ([bug 1013](bugs/1013-rollback-to-before-an-upgrade.md)).
+- A clone that waited for days was admitted at its original's next full stop, on records that it had read at its start. It now reads them again after the observation.

@@ -43,7 +43,7 @@ func (r rollback) restoreAllVolumes() {
 func (r rollback) waitForStartRecords(startTime time.Time) {
 	status := getStatus(r.t, r.Cluster)
 	testkit.WaitUntil(r.t, "each node to write its record", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "registers", "nodes", "*", "*[0-9]"))
+		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "registers", "nodes", "[A-Z0-9]*", "*[0-9]"))
 		hasRecord := map[string]bool{}
 		for _, path := range paths {
 			if info, err := os.Stat(path); err == nil && info.ModTime().After(startTime) {
@@ -106,6 +106,32 @@ func TestOldCopiesOfAllDisksServeOnlyOnceAccepted(t *testing.T) {
 	r.writeKeys("new")
 	restoreVolumes()
 	startNodes(r.Cluster, pair...)
+	r.expectJointRollbackWait(pair)
+}
+
+// The third node is accepted, and frozen before it can receive a claim or a log write from the others.
+func TestAcceptedWitnessDoesNotConfirmASecondRollback(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	pair := r.Nodes()[:2]
+	r.restoreAllVolumes()
+	restoreVolumes := r.saveVolumes(pair...)
+	acceptWaitingNodes := func(nodes ...*devcluster.Node) {
+		for _, node := range nodes {
+			startCount := countLogLines(node, "msg=serving")
+			r.Must(node.Start())
+			waitForLog(t, node, "rolled back")
+			r.acceptDisks(node)
+			testkit.WaitUntil(t, "the accepted node to start", func() bool { return countLogLines(node, "msg=serving") > startCount })
+		}
+	}
+	acceptWaitingNodes(r.lagging)
+	r.lagging.Pause()
+	acceptWaitingNodes(pair...)
+	r.writeKeys("new")
+	restoreVolumes()
+	r.lagging.Resume()
+	r.Must(r.StartNodes())
 	r.expectJointRollbackWait(pair)
 }
 

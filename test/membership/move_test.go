@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -166,13 +167,15 @@ func TestDiskFromBeforeAMoveIsRebuiltOnlyAtThePresentAddress(t *testing.T) {
 
 func TestRemovedNodeThatMissedAMoveErasesItsData(t *testing.T) {
 	t.Parallel()
-	for name, isSecured := range map[string]bool{"removal": false, "revocation": true} {
+	for name, test := range map[string]struct{ isRemovedFirst, isSecured bool }{
+		"removal before the move": {true, false}, "revocation before the move": {true, true}, "removal after the move": {false, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startNamedCluster(t, devcluster.Options{NodeCount: 4, IsSecured: isSecured}).Cluster
+			c := startNamedCluster(t, devcluster.Options{NodeCount: 4, IsSecured: test.isSecured}).Cluster
 			moved, removed := c.Nodes()[:3], c.Nodes()[3]
 			id := removed.ID()
-			if isSecured {
+			if test.isSecured {
 				files, err := auth.IssueCertificate(filepath.Join(c.Directory, "secrets"), []string{"revoked"}, time.Hour)
 				setFlag(removed, "--tls-cert", files.CertificateFile)
 				setFlag(removed, "--tls-key", files.KeyFile)
@@ -182,13 +185,21 @@ func TestRemovedNodeThatMissedAMoveErasesItsData(t *testing.T) {
 				waitUntilChecked(t, c)
 			}
 			removed.Kill()
-			c.MustRunAdmin("node", "remove", formatID(id))
-			waitUntilChecked(t, c)
+			if test.isRemovedFirst {
+				c.MustRunAdmin("node", "remove", formatID(id))
+				waitUntilChecked(t, c)
+			}
 			moveNodes(t, moved...)
 			setSeeds(c.Nodes(), moved...)
 			startNodes(c, moved...)
 			waitUntilListed(t, c, moved)
-			c.MustRun(removed.Command[1:]...)
+			if !test.isRemovedFirst {
+				c.MustRunAdmin("node", "remove", formatID(id))
+			}
+			c.Must(removed.Start())
+			removed.ExpectExit()
+			waitForExit(t, removed)
+			waitForLog(t, removed, "stopped, because this node was removed")
 			if count := countLogSegments(t, removed); count > 0 {
 				t.Errorf("log segment count = %d, expected 0", count)
 			}
@@ -210,9 +221,18 @@ func TestRecoveryDoesNotExcludeAMovedNode(t *testing.T) {
 	waitForLog(t, moved, moveMessage)
 	_, err := r.Run(t.Context(), "shard", "recover", "--yes", "--admin", running.AdminAddress)
 	requireFailure(t, err, 1, "node 2")
+	// Through a starting node, the command waits.
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if _, err := r.Run(ctx, "shard", "recover", "--yes", "--admin", moved.AdminAddress); err == nil {
+		t.Fatal("the recovery through the moved node succeeded, expected it to wait for the move delay")
+	}
 	moved.Environment = environment
 	r.Must(moved.Restart())
 	r.expectKeys("old")
+	if status := getStatus(t, r.Cluster); findNode(status, 2).Mode != "ACTIVE" || findNode(status, 3).Mode != "ACTIVE" {
+		t.Errorf("nodes = %+v, expected nodes 2 and 3 to be active", status.Nodes)
+	}
 }
 
 func removeShortMoveDelay(environment []string) []string {

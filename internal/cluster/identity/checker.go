@@ -64,6 +64,7 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	stored := c.claims.getClaims()
 	c.Host.AbandonSequences(stored.CopiedSequence)
 	history := c.Host.GetHistory()
+	c.recorder.startSequence = history.Durable
 	c.openTime, c.start = time.Now(), newStart(disk{
 		self: c.GetID(), history: history, contacts: c.Host.GetContacts(), isNewNode: c.Identity.ClusterID == "",
 		claim: stored.Own, isClaimPending: stored.IsPending, isClaimLost: isClaimLost, abandonedSequence: stored.AbandonedSequence,
@@ -114,7 +115,7 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 		}
 		// The observation overlaps the move delay.
 		if !c.start.mayWriteRecords && (pending.reason == reasonObservation || pending.reason == reasonMove) {
-			c.recorder.seekPermission(true)
+			c.recorder.seekPermission()
 		}
 		if pending.reason == reasonObservation && c.recorder.askForPermission(c.start.selectByAnswer(mergeNodes(c.start.peers, c.start.voters), answerIntact)) {
 			continue
@@ -231,20 +232,9 @@ func callNodes[Result any](nodes []base.NodeID, call func(base.NodeID) (Result, 
 
 // readRecords fails only if it cannot store its result.
 func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []base.NodeID) error {
-	current := c.GetTopology()
-	records, errs := callNodes(nodes, func(id base.NodeID) (witness.Record, error) {
-		if id == c.GetID() {
-			return c.recorder.readOwnRecord(ctx, store)
-		}
-		if node := current.GetNode(id); node != nil {
-			return store.ReadRecord(ctx, node.Token)
-		}
-		return witness.Record{}, nil
-	})
+	records, errs := c.recorder.readRecords(ctx, store, nodes)
 	for index, node := range nodes {
-		// The damaged record of another node says nothing about this one, and that node may never replace it.
-		isIgnored := node != c.GetID() && errors.Is(errs[index], base.ErrCorrupt)
-		if errs[index] != nil && !isIgnored {
+		if errs[index] != nil {
 			c.start.handleRepositoryError(errs[index])
 		} else {
 			c.start.handleRecord(node, records[index])

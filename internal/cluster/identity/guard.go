@@ -105,7 +105,7 @@ func (g *Guard) CheckDisk(ctx context.Context) error {
 		return g.restrictRebuild(err)
 	}
 	g.IsChecking.Store(false)
-	g.Routines.Go(func() { g.checker.recorder.recordProgress(g.checker.start.getOwnAnswer() == answerIntact) })
+	g.Routines.Go(g.checker.recorder.recordProgress)
 	g.Routines.Go(func() {
 		// An acceptance during the node's run must not apply to a later start.
 		for syncutil.Sleep(g.Context, system.RetryInterval) == nil {

@@ -35,11 +35,16 @@ func newExclusionError(node base.NodeID) error {
 
 // enforceExclusions makes the transport follow the cluster version and the excluded peers.
 func (g *Guard) enforceExclusions() {
-	exclusionCount := 0
+	var exclusionCount int
+	var savedCommonVersion base.ClusterVersion
 	for g.Context.Err() == nil {
 		changed, current := g.Changes(), g.GetTopology()
 		if current != nil {
 			g.Transport.SetClusterVersion(current.ClusterVersion)
+			// A clone whose cached topology lists a node of release 0.2.1 would write the records of its original.
+			if common := system.FindCommonVersion(current); common != savedCommonVersion && g.SaveTopology() == nil {
+				savedCommonVersion = common
+			}
 			if count := len(current.LostNodes) + len(current.RevokedCertificates); count != exclusionCount {
 				exclusionCount = count
 				g.Transport.RecheckPeers()

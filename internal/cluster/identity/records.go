@@ -3,6 +3,7 @@ package identity
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ const (
 type recorder struct {
 	*system.Node
 	claims *claimStore
+	// startSequence is the end of the log that this process has found.
+	startSequence uint64
 	// permittedStoreID holds the witness.Store.GetID for which a peer or an observation has permitted writes.
 	permittedStoreID atomic.Value
 	isSeeking        atomic.Bool
@@ -64,21 +67,54 @@ func (r *recorder) askForPermission(nodes []base.NodeID) bool {
 	return r.mayWriteRecords()
 }
 
-// seekPermission asks the peers in the background. With mayObserve, it otherwise permits writes once no coordinator
-// has claimed an incarnation for witness.ObservationDuration. The caller repeats it after a failure.
-func (r *recorder) seekPermission(mayObserve bool) {
+// seekPermission permits writes, in the background, once a peer does, or no coordinator has claimed an incarnation for
+// witness.ObservationDuration. The caller repeats it after a failure.
+func (r *recorder) seekPermission() {
 	if r.isSeeking.Swap(true) {
 		return
 	}
 	r.Routines.Go(func() {
 		defer r.isSeeking.Store(false)
 		store := r.getStore()
-		if !r.askForPermission(listWitnesses(r.GetTopology(), r.GetID()).peers) && mayObserve {
-			if isQuiet, _ := store.ObserveIncarnation(r.Context); isQuiet {
+		if !r.askForPermission(listWitnesses(r.GetTopology(), r.GetID()).peers) {
+			if isQuiet, _ := store.ObserveIncarnation(r.Context); isQuiet && r.isDiskStillCurrent(store) {
 				r.permittedStoreID.Store(store.GetID())
 			}
 		}
 		_ = syncutil.Sleep(r.Context, system.RetryInterval+system.ComputeSpread(r.GetTopology()))
+	})
+}
+
+// isDiskStillCurrent reports whether no other process has continued from the state that this one has found. The
+// original of a clone can do so long after the clone's first reading of the records.
+func (r *recorder) isDiskStillCurrent(store witness.Store) bool {
+	self, claims := r.GetID(), r.claims.getClaims()
+	records, errs := r.readRecords(r.Context, store, listWitnesses(r.GetTopology(), self).voters)
+	ownRecord, err := store.ReadRecord(r.Context, r.Identity.Token)
+	sequence := ownRecord.Sequence
+	for _, record := range records {
+		sequence = max(sequence, record.SeenSequences[self])
+	}
+	isCurrent := ownRecord.Start.Accepts(claims.Own) && sequence <= max(r.startSequence, claims.AbandonedSequence)
+	return isCurrent && cmp.Or(err, errors.Join(errs...)) == nil
+}
+
+// readRecords returns results in the order of nodes.
+func (r *recorder) readRecords(ctx context.Context, store witness.Store, nodes []base.NodeID) ([]witness.Record, []error) {
+	current := r.GetTopology()
+	return callNodes(nodes, func(id base.NodeID) (witness.Record, error) {
+		node := current.GetNode(id)
+		switch {
+		case id == r.GetID():
+			return r.readOwnRecord(ctx, store)
+		case node == nil:
+			return witness.Record{}, nil
+		}
+		record, err := store.ReadRecord(ctx, node.Token)
+		if errors.Is(err, base.ErrCorrupt) {
+			return witness.Record{}, nil // It says nothing about this node, and may never be replaced.
+		}
+		return record, err
 	})
 }
 
@@ -97,7 +133,7 @@ func (r *recorder) buildRecord() witness.Record {
 // getRunRecordName names the record of a process that loses a peer before mayWriteRecords holds. Only a disk from
 // that very run has the token, so the record of a clone cannot affect its original.
 func (r *recorder) getRunRecordName() string {
-	return "runs/" + r.claims.getClaims().Own.Token + "/record"
+	return "run-" + r.claims.getClaims().Own.Token
 }
 
 func (r *recorder) readOwnRecord(ctx context.Context, store witness.Store) (witness.Record, error) {
@@ -138,9 +174,8 @@ func (r *recorder) listAbsentPeers() []base.NodeID {
 	return mergeNodes(downPeers, r.listLostContacts())
 }
 
-// selectRecordName returns the record that the node must keep current now, or "". Without hasReadRecords the disk
-// may be outdated, so an observation would prove nothing.
-func (r *recorder) selectRecordName(hasReadRecords bool) string {
+// selectRecordName returns the record that the node must keep current now, or "".
+func (r *recorder) selectRecordName() string {
 	if r.GetTopology().RepositoryURL == "" {
 		return ""
 	}
@@ -148,7 +183,7 @@ func (r *recorder) selectRecordName(hasReadRecords bool) string {
 		_ = r.claims.markAsOwner() // The next call repeats it.
 		return r.Identity.Token
 	}
-	r.seekPermission(hasReadRecords)
+	r.seekPermission()
 	if len(r.listLostContacts()) == 0 {
 		return ""
 	}
@@ -156,12 +191,12 @@ func (r *recorder) selectRecordName(hasReadRecords bool) string {
 }
 
 // recordProgress keeps the record of an admitted process current. The node's context must end only after the log has closed.
-func (r *recorder) recordProgress(hasReadRecords bool) {
+func (r *recorder) recordProgress() {
 	var recordedAbsences []base.NodeID
 	var recordedID string
 	var writeTime, recordedPeriod time.Time
 	for syncutil.Sleep(r.Context, contactCheckInterval) == nil {
-		name := r.selectRecordName(hasReadRecords)
+		name := r.selectRecordName()
 		if name == "" {
 			continue
 		}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
@@ -60,14 +61,19 @@ func (h *Host) AbandonSequences(last uint64) {
 
 // RequireEntries keeps each replica from campaigning while it lacks one of entries, which peers have committed.
 // Among disks that were copied at different instants, a majority's votes no longer prove that a log has them.
-func (h *Host) RequireEntries(entries []EntryID) {
+// It replaces the entries of its last call, and reports whether any is lacking.
+func (h *Host) RequireEntries(entries []EntryID) (isLacking bool) {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
+	for _, r := range h.core.ordered {
+		r.requiredEntry = EntryID{}
+	}
 	for _, entry := range entries {
 		if r := h.core.replicas[entry.Group]; r != nil && entry.Index > r.requiredEntry.Index {
 			r.requiredEntry = entry
 		}
 	}
+	return slices.ContainsFunc(h.core.ordered, (*replica).lacksRequiredEntry)
 }
 
 // ListLastCommitted returns the last committed entry of each local replica.

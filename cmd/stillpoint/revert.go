@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -87,6 +88,11 @@ func (f *revertFlags) connectAndRevert(command *cobra.Command) error {
 	client := batchclient.New(clientOptions, status.ShardCount, "revert")
 	defer func() { _ = client.Close() }()
 	f.repository.location, f.repository.sourceCluster = cmp.Or(f.repository.location, status.Repository), cmp.Or(f.repository.sourceCluster, status.ClusterID)
+	for _, selector := range []string{f.from, f.to} {
+		if series, _, err := repository.ParseID(selector); err == nil && !strings.HasPrefix(series, f.repository.sourceCluster) {
+			return fmt.Errorf("%s is not a cut of cluster %s; to use the cuts of the cluster that took it, give --source-cluster %s", selector, f.repository.sourceCluster, series)
+		}
+	}
 	return f.repository.withRepository(command, func(source *repository.Repository) error {
 		options := revert.Options{
 			Selection: contents.ScanOptions{Prefixes: f.selection.prefixes, Patterns: f.selection.patterns}, Overwrites: f.overwrites, KeysPerSecond: int(f.keysPerSecond),

@@ -73,6 +73,14 @@ func WithTryLimit(ctx context.Context, tryCount int) context.Context {
 	return context.WithValue(ctx, tryLimitKey{}, tryCount)
 }
 
+type outageReportKey struct{}
+
+// WithEndlessRetries returns a context for reads, in which an S3 request that has used up its tries passes its
+// transient error to reportOutage, and starts again.
+func WithEndlessRetries(ctx context.Context, reportOutage func(error)) context.Context {
+	return context.WithValue(ctx, outageReportKey{}, reportOutage)
+}
+
 type backgroundKey struct{}
 
 // WithBackgroundPriority returns a context whose S3 requests yield to all others while the server is overloaded.
@@ -122,6 +130,10 @@ func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrde
 		case !isTransient(err):
 			return output, request.tryCount, err
 		case request.tryCount >= tryLimit || request.tryCount > 2 && time.Now().After(deadline):
+			if reportOutage, isEndless := ctx.Value(outageReportKey{}).(func(error)); isEndless {
+				reportOutage(err)
+				return runRequest(ctx, bucket, order, try)
+			}
 			return output, request.tryCount, fmt.Errorf("after %d tries: %w", request.tryCount, err)
 		}
 		select {

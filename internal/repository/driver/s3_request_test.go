@@ -66,3 +66,17 @@ func TestBackgroundRequestOutlastsThrottlingWithFewTries(t *testing.T) {
 		}
 	})
 }
+
+func TestEndlessRetriesOutlastTheLimitOfTries(t *testing.T) {
+	tryCount, reportCount := 0, 0
+	ctx := WithEndlessRetries(WithTryLimit(t.Context(), 2), func(error) { reportCount++ })
+	_, _, err := runRequest(ctx, &s3Bucket{}, sequential, func(context.Context) (int, error) {
+		if tryCount++; tryCount <= 5 {
+			return 0, errIncompleteBody
+		}
+		return 0, nil
+	})
+	if err != nil || reportCount != 2 {
+		t.Errorf("error = %v after %d reports, expected none after 2", err, reportCount)
+	}
+}

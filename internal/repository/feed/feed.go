@@ -8,9 +8,12 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 const (
@@ -42,6 +45,12 @@ type Options struct {
 
 // Run writes the lines of each cut after options.From to output. It returns an error rather than omit a cut.
 func Run(ctx context.Context, options Options, output io.Writer) error {
+	if options.Follows {
+		warnings := rate.Sometimes{Interval: time.Minute}
+		ctx = driver.WithEndlessRetries(ctx, func(err error) {
+			warnings.Do(func() { options.Warn("waiting for the repository: " + err.Error()) })
+		})
+	}
 	source, fromSource := options.Source.WithReaderCaches(cacheBytes), options.FromSource
 	if fromSource == options.Source {
 		fromSource = source

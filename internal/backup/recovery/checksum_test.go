@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -141,4 +144,24 @@ func TestRefusingShardAnswersNoRequestThatAnotherNodeHasAdmitted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Shard 1 is loaded from a cut that has all its writes, but no longer the id, whose retention has ended.
+func TestKnownIssueRedoCountsAReclaimedIDTwice(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{b}1 SET {c} 1")
+		c.runFor(3 * time.Second)
+		report := c.reformShard(1, len(c.nodes[0].log))
+		maps.DeleteFunc(c.nodes[0].records, func(key string, _ []byte) bool {
+			_, kind, _, _ := record.ParseKey([]byte(key))
+			return kind == record.KindEvidence || kind == record.KindTransaction || kind == record.KindBucketedTransaction
+		})
+		c.mustSucceed(c.runRedo(&report, math.MaxInt))
+		if c.expectValues("{c}", "1"); c.sumHeaders() != 0 {
+			violation = errors.New("the checksum is not zero, although the transaction is whole")
+		}
+	})
+	testkit.ExpectFailure(t, violation)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -92,7 +91,7 @@ func TestFixedInterface(t *testing.T) {
 
 	// P9 and P5: a copy of the repository restores into another shape, with the same digest.
 	target, copied := startDevCluster(t, 1, 3), filepath.Join(t.TempDir(), "copy")
-	requireNoError(t, exec.Command("cp", "-a", c.repository, copied).Run())
+	copyLiveRepository(t, c.repository, copied)
 	checkDamageIsRefused(t, target, copied, digest)
 	expectExitCode(t, 0, "restore", target.runAdmin("restore", "latest", "--repository", "file://"+copied))
 	expectExitCode(t, 0, "snapshot create", target.runAdmin("snapshot", "create"))

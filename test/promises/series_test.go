@@ -354,7 +354,7 @@ func (s *series) checkTampering() {
 		}, false, false},
 	} {
 		root := filepath.Join(t.TempDir(), "copy")
-		requireProgram(t, "cp", "-a", s.repository, root)
+		copyLiveRepository(t, s.repository, root)
 		test.tamper(root)
 		verify := []string{"snapshot", "verify", latest, "--repository", root, "--identity-file", s.secrets.getPath("second/encryption.key")}
 		s.assertCheckResult("verify with "+test.name, runCommand(verify...), test.passesUnsigned)

@@ -85,6 +85,8 @@ type start struct {
 	ownRecord    witness.Record
 	// hasFinalState is set if ownRecord shows that the node stopped with exactly the disk's state.
 	hasFinalState bool
+	// seenWhileBehind holds the SeenSequence of each witness that has been behind.
+	seenWhileBehind map[base.NodeID]uint64
 	// hasLaterCopy is set once a witness whose disk is a copy too has seen a later state of the node.
 	hasLaterCopy bool
 	// remainingDelay is the part of moveDelay that no quorum has covered. lastQuorumTime is on the scale of elapsed.
@@ -104,7 +106,7 @@ type start struct {
 
 func newStart(found disk) *start {
 	return &start{
-		disk: found, remainingDelay: moveDelay,
+		disk: found, remainingDelay: moveDelay, seenWhileBehind: map[base.NodeID]uint64{},
 		answers: map[base.NodeID]answer{}, isRecordRead: map[base.NodeID]bool{}, hasAccepted: map[base.NodeID]bool{},
 	}
 }
@@ -128,6 +130,11 @@ func (s *start) mayHaveRecord() bool { return s.hasRepository && !s.isNewNode }
 
 // handleResponse compares the disk with what the witness node has seen.
 func (s *start) handleResponse(node base.NodeID, response checkResponse) error {
+	if response.IsBehind {
+		s.seenWhileBehind[node] = response.SeenSequence
+	} else if seen, wasBehind := s.seenWhileBehind[node]; wasBehind && response.IsOpen && seen == response.SeenSequence {
+		response.IsDeclaredCopy = true // It was accepted, and cannot say so before base.FeatureStartClaims.
+	}
 	objection := errors.Join(s.history.Check(response.SeenSequence), s.history.Check(response.RecordedSequence), s.checkClaim(response.Start))
 	// Of the copies of a running cluster, each but the last is outdated, so their rebuild would leave no majority.
 	if objection != nil && (response.IsBehind || response.IsDeclaredCopy) {

@@ -386,3 +386,19 @@ func TestLaterCopyOfAPeerCausesNoRebuild(t *testing.T) {
 		t.Error("isAmongCopies() = false, expected true")
 	}
 }
+
+func TestCopyWaitsWhileItsPeersAreAcceptedBeforeTheUpgradeIsFinalized(t *testing.T) {
+	for _, seen := range []uint64{diskSequence, diskSequence + 1} {
+		w := newScriptedWitnesses(t)
+		w.records[1] = witness.Record{Sequence: 2 * diskSequence}
+		w.responses[3] = checkResponse{IsOpen: true, IsBehind: true, SeenSequence: seen}
+		p := w.startProcess(newCrashedDisk())
+		p.expectRound(wait{reasonJointRollback, nodeIDs{3}})
+		w.responses[3] = checkResponse{IsOpen: true, SeenSequence: seen}
+		p.expectRound(wait{reasonJointRollback, nodeIDs{3}})
+
+		// Node 3 gets its current disk back.
+		w.responses[3] = checkResponse{IsOpen: true, SeenSequence: 2 * diskSequence}
+		p.expectRound(rebuild{})
+	}
+}

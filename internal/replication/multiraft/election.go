@@ -106,6 +106,7 @@ func (e *electionTimer) runElectionTimer() {
 		return
 	}
 	if e.lacksRequiredEntry() {
+		e.core.scheduleWait(maxElectionRetry) // The requirement can end.
 		return
 	}
 	if !e.membership.hasQuorum(e.core.isUp) {

@@ -39,4 +39,4 @@ Expiry still deletes statements and packs, as it must.
 ## Cost of listings
 
 Three quiet nodes made 15 listings a second, nearly all to check the packs of earlier cuts before each recovery point. S3 bills a listing like an upload,
-so that check now makes one a second there. The fifth minute of such a cluster had 209 listings.
+so that check now makes one every 5 s there. The fifth minute of such a cluster had 148 listings, and 209 and 206 with one a second.

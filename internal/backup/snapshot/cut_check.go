@@ -24,7 +24,7 @@ const (
 	pointCheckDivisor        = 10
 	pointListingInterval     = 50 * time.Millisecond
 	// billedListingInterval replaces pointListingInterval for S3, which bills a listing like an upload.
-	billedListingInterval = time.Second
+	billedListingInterval = 5 * time.Second
 	// Together, the nodes may read a snapshot as fast as pieceCheckNodeCount nodes scrub, but each at most
 	// maxPieceCheckSpeedup times as fast.
 	pieceCheckNodeCount  = 128

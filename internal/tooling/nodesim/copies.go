@@ -52,11 +52,8 @@ func moveServers(r *round, random *rand.Rand) error {
 // copySite returns stopped servers at other addresses, on volume snapshots of machines that are at most maxSkew apart.
 func (r *round) copySite(random *rand.Rand, machines []*machine, maxSkew time.Duration) (copied *site, destroy func()) {
 	copied = &site{simulation: r.simulation, subnet: copySubnet, nodeCount: len(machines), config: r.site.config}
-	r.startBurst(30 * time.Millisecond)
-	time.Sleep(10 * time.Millisecond)
-	for _, m := range machines {
-		time.Sleep(time.Duration(random.Float64() * float64(maxSkew)))
-		copied.addMachine(m.getDisk().CloneAfterPowerLoss(random))
+	for _, volume := range r.copyVolumes(random, machines, maxSkew) {
+		copied.addMachine(volume)
 	}
 	return copied, func() { killServers(copied.listMachines()) }
 }
@@ -102,13 +99,13 @@ func (r *round) forbidUploads(copied *site) (permit func()) {
 	})
 }
 
-// forkCluster runs `node fork` on volume snapshots of all servers. If those are of one instant, the copy must serve
-// that instant's state. Otherwise it may refuse clients, but must not serve parts of transactions.
+// forkCluster runs `node fork` on volume snapshots of all servers. The copy must serve whole transactions,
+// and if the snapshots are of one instant, that instant's state.
 func forkCluster(r *round, random *rand.Rand) error {
 	if err := r.site.repair(); err != nil {
 		return err
 	}
-	maxSkew, observed := drawElement(random, 0, 0, time.Millisecond, time.Second), observation{}
+	maxSkew, observed := drawSkew(random), observation{}
 	observed.Start = r.readClock()
 	fork, destroy := r.copySite(random, r.site.shuffleMachines(random), maxSkew)
 	observed.End = r.readClock()
@@ -131,10 +128,9 @@ func forkCluster(r *round, random *rand.Rand) error {
 		}
 		return err
 	})
-	if err == nil {
-		r.update(func() { r.forks = append(r.forks, forkedState{observed, maxSkew > 0}) })
-	} else if maxSkew == 0 {
+	if err != nil {
 		return fmt.Errorf("the fork does not serve: %w", err)
 	}
+	r.update(func() { r.forks = append(r.forks, forkedState{observed, maxSkew > 0}) })
 	return nil
 }

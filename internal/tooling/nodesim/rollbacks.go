@@ -39,12 +39,13 @@ func rollBackPair(r *round, random *rand.Rand) error {
 	}
 	machines := r.site.shuffleMachines(random)
 	pair := machines[:2]
-	oldVolumes := copyVolumes(random, pair)
+	oldVolumes := r.copyVolumes(random, pair, 0)
 	for _, m := range machines[2:] {
 		m.cutPower(random)
 	}
 	time.Sleep(drawDuration(random, 6*time.Second, 12*time.Second))
-	currentVolumes := copyVolumes(random, pair)
+	killServers(pair)
+	currentVolumes := []*device.Disk{pair[0].getDisk(), pair[1].getDisk()}
 	startOnVolumes(pair, oldVolumes)
 	time.Sleep(drawDuration(random, 5*time.Second, 40*time.Second))
 	startOnVolumes(pair, currentVolumes)
@@ -52,15 +53,16 @@ func rollBackPair(r *round, random *rand.Rand) error {
 	return nil
 }
 
-// rollBackAll returns all servers to volumes or copied files of one instant, which discards the later writes.
+// rollBackAll returns all servers to volumes or copied files, which discards the later writes.
 func rollBackAll(r *round, random *rand.Rand) error {
 	if err := r.site.repair(); err != nil {
 		return err
 	}
-	r.startBurst(20 * time.Millisecond)
-	time.Sleep(10 * time.Millisecond)
-	machines, copyTime := r.site.listMachines(), r.readClock()
-	volumes := copyVolumes(random, machines)
+	machines, copyTime, maxSkew := r.site.shuffleMachines(random), r.readClock(), drawSkew(random)
+	volumes := r.copyVolumes(random, machines, maxSkew)
+	if maxSkew > 0 {
+		time.Sleep(15 * time.Second) // The repository then shows that every copy is outdated, so none is rebuilt from the others.
+	}
 	time.Sleep(drawDuration(random, 100*time.Millisecond, 15*time.Second))
 	if random.IntN(2) == 0 {
 		for index, volume := range volumes {
@@ -74,8 +76,16 @@ func rollBackAll(r *round, random *rand.Rand) error {
 	return nil
 }
 
-func copyVolumes(random *rand.Rand, machines []*machine) (volumes []*device.Disk) {
+func drawSkew(random *rand.Rand) time.Duration {
+	return drawElement(random, 0, 0, time.Millisecond, time.Second)
+}
+
+// copyVolumes takes volume snapshots during many transfers, each at most maxSkew after the previous one.
+func (r *round) copyVolumes(random *rand.Rand, machines []*machine, maxSkew time.Duration) (volumes []*device.Disk) {
+	r.startBurst(30 * time.Millisecond)
+	time.Sleep(10 * time.Millisecond)
 	for _, m := range machines {
+		time.Sleep(time.Duration(random.Float64() * float64(maxSkew)))
 		volumes = append(volumes, m.getDisk().CloneAfterPowerLoss(random))
 	}
 	return volumes

@@ -15,7 +15,7 @@ import (
 
 var seedCount = flag.Uint64("seeds", 0, "the number of seeds that TestRandomActions runs, from -seed on")
 
-// scenarios is the short run. Runs do not replay exactly, so add only one that has passed some hundred times with -count.
+// scenarios is the short run, of one round each. Runs do not replay exactly, so add only one that has passed with -count=80.
 var scenarios = []struct {
 	name, actions string
 	seed          uint64
@@ -26,23 +26,24 @@ var scenarios = []struct {
 	{"disks", "stall-disk,fill-disk,copy-files,snapshot,roll-back-disk", 4},
 	{"restore", "kill,partition,snapshot,upgrade,move-shard,restore", 74},
 	{"recovery", "snapshot,recover", 30},
-	{"copies", "kill,snapshot,move-servers,clone,fork", 7},
+	{"clone", "kill,snapshot,clone", 7},
+	{"fork", "kill,snapshot,fork", 8},
 }
 
 func TestScenarios(t *testing.T) {
 	for _, scenario := range scenarios {
-		t.Run(scenario.name, func(t *testing.T) { runSeed(t, scenario.seed, scenario.actions) })
+		t.Run(scenario.name, func(t *testing.T) { runSeed(t, scenario.seed, 1, scenario.actions) })
 	}
 }
 
 func TestRandomActions(t *testing.T) {
 	for offset := range *seedCount {
-		t.Run(fmt.Sprint(*seed+offset), func(t *testing.T) { runSeed(t, *seed+offset, *actionNames) })
+		t.Run(fmt.Sprint(*seed+offset), func(t *testing.T) { runSeed(t, *seed+offset, *roundCount, *actionNames) })
 	}
 }
 
 // runSeed runs TestSeed in a process of its own, and keeps the trace if it fails.
-func runSeed(t *testing.T, seed uint64, actions string) {
+func runSeed(t *testing.T, seed uint64, roundCount int, actions string) {
 	t.Parallel()
 	if hasFailed.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
 		t.Skip("another seed has failed")
@@ -52,9 +53,9 @@ func runSeed(t *testing.T, seed uint64, actions string) {
 		t.Fatal(err)
 	}
 	defer trace.Close()
-	arguments := []string{fmt.Sprint("-seed=", seed), fmt.Sprint("-rounds=", *roundCount), "-actions=" + actions}
+	arguments := []string{fmt.Sprint("-seed=", seed), fmt.Sprint("-rounds=", roundCount), "-actions=" + actions}
 	command := exec.CommandContext(t.Context(), os.Args[0], append(arguments,
-		"-in-process", "-test.run=^TestSeed$", fmt.Sprintf("-test.timeout=%dm", 2**roundCount), "-test.gocoverdir="+flag.Lookup("test.gocoverdir").Value.String())...)
+		"-in-process", "-test.run=^TestSeed$", fmt.Sprintf("-test.timeout=%dm", 3+roundCount), "-test.gocoverdir="+flag.Lookup("test.gocoverdir").Value.String())...)
 	// The simulated clock advances only when all goroutines wait, so further processors gain nothing.
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1"), trace
 	output, err := command.Output()

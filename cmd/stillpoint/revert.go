@@ -19,7 +19,7 @@ import (
 )
 
 // defaultRevertRate does a million keys, with their check, in under a minute (journal/scanning-changes.md).
-const defaultRevertRate = 30_000
+const defaultRevertRate = 25_000
 
 type revertFlags struct {
 	admin                             *adminFlags

@@ -100,8 +100,9 @@ func (s *Service) writeNotice(ctx context.Context, location string, notice witne
 	current := s.Member.GetTopology()
 	header, err := s.Snapshots.GetCatalogHeader(ctx)
 	isLeft := location == header.Repository && notice.ClusterID != header.Series
+	isLeftoverOfFork := location == "" || !strings.HasPrefix(notice.ClusterID, current.ClusterID)
 	switch {
-	case err != nil || isLeft || !strings.HasPrefix(notice.ClusterID, current.ClusterID):
+	case err != nil || isLeft || isLeftoverOfFork:
 		return err
 	case !s.Member.Witness.IsOwner(current) || header.LossCount < witness.GetScope(current).LossCount:
 		return errors.New("the cluster has not claimed the incarnation of its series")

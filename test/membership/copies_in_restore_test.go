@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -71,4 +72,25 @@ func TestRecoveryLoadsTheRestoredShardsThatAnEarlierCopyLacks(t *testing.T) {
 	mustRecover(t, u.Cluster)
 	u.Must(errors.Join(checkAtomicity(t, u.Cluster, key), checkAtomicity(t, u.Cluster, u.keys...)))
 	expectCut(t, u.Cluster, false)
+}
+
+func TestKnownIssueCopiesFromBeforeAndAfterARestoreDoNotServe(t *testing.T) {
+	t.Parallel()
+	u := startForRestore(t)
+	u.MustRunAdmin("restore", "latest", "--replace")
+	var keys []string
+	for _, node := range u.Nodes() {
+		keys = append(keys, findHashTag(u.Cluster, node.ID()))
+	}
+	u.replaceCopies(u.laterNode)
+	u.startFromCopies(false)
+	client, deadline := u.NewClient(), time.Now().Add(15*time.Second)
+	var violation error
+	for len(keys) > 0 && time.Now().Before(deadline) {
+		if violation = client.Exists(t.Context(), keys[0]).Err(); violation == nil {
+			keys = keys[1:]
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -30,14 +30,18 @@ Each file records one decision: the problem, the options with their figures, and
 - [Speed of writing and reading snapshots](repository-speed.md)
 - [The signed sequence and the metadata of recovery points](signed-sequence.md)
 - [Exports, period checks and restore drills](audit-exports.md)
+- [Which read errors prove damage, and what a scrub costs](read-errors-and-scrub-requests.md)
+- [Selecting the snapshot of a scheduled time](scheduled-time.md)
+- [Snapshots of 0.1 that are forgotten or untrusted](snapshots-of-0.1-without-trust.md)
+- [Finding the changes between two cuts](scanning-changes.md)
 
 ## Restore and shard recovery
 
 - [Restore](restore.md)
 - [Shard recovery](shard-recovery.md)
-- [The checksum decides what follows a recovery](partial-cuts.md)
 - [Rebuilding and restoring dense nodes](dense-rebuild.md)
 - [Leads on repeated recoveries, copies and restores](recovery-leads.md)
+- [The checksum decides what follows a recovery](partial-cuts.md)
 
 ## Transactions
 
@@ -48,6 +52,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [Pipelined increments across an expiry](increments-across-an-expiry.md)
 - [The age of a transaction id](retention-clock.md)
 - [Review of the commit protocol, the front end and shard recovery](transaction-review.md)
+- [The transaction checksum](transaction-checksum.md)
+- [An EXEC without its WATCH](exec-without-its-watch.md)
 
 ## The cost of a write
 
@@ -73,6 +79,9 @@ Each file records one decision: the problem, the options with their figures, and
 
 ## Identity, membership and placement
 
+- [Declared identity](declared-identity.md)
+- [The incarnation](incarnation.md)
+- [Registers in place of listings](witness-registers.md)
 - [An address is not an identity](cluster-identity.md)
 - [One rule for outdated disks, and one for copies](disk-and-cluster-identity.md)
 - [Rolled-back disks, divergence and wiped nodes](disk-rollback.md)
@@ -135,6 +144,8 @@ Each file records one decision: the problem, the options with their figures, and
 
 ## Structure of the code
 
+- [Splitting package cluster](cluster-packages.md)
+- [Repository is split into types of one package](repository-types.md)
 
 ## Tests and checkers
 

@@ -14,10 +14,6 @@ const MaxClusterVersion ClusterVersion = 4
 // an earlier version is read as MinClusterVersion, so all nodes of such a cluster must stop for the upgrade.
 const MinClusterVersion ClusterVersion = 3
 
-// ClusterVersion3 is the lowest version in which a node may write the commands, formats and messages
-// that release 0.2.0 cannot read or would apply differently.
-const ClusterVersion3 ClusterVersion = 3
-
 // CheckSupport returns an error that wraps ErrUnknownVersion unless this build supports v.
 func (v ClusterVersion) CheckSupport() error {
 	if v < MinClusterVersion || v > MaxClusterVersion {

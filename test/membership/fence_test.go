@@ -14,7 +14,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -119,7 +118,7 @@ func TestCutOffSideIsFencedAfterItHasReplacedTheSurvivingVoter(t *testing.T) {
 	survivor := c.FindNode(status.SystemVoters[2])
 	survivor.Kill()
 	c.isolated = slices.DeleteFunc(c.Nodes(), func(node *devcluster.Node) bool { return node == survivor })
-	waitForStatus(t, c.Cluster, func(status cluster.Status) bool {
+	waitForStatus(t, c.Cluster, func(status health.Status) bool {
 		return isSettled(status) && !slices.Contains(status.SystemVoters, survivor.ID())
 	})
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", "key", "old") })

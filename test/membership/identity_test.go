@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -61,7 +62,7 @@ func TestServersAtAReusedAddressFormTheirOwnCluster(t *testing.T) {
 	drill.Must(drill.StartNodes())
 	output, err := runInit(t, drill, drill.Nodes()[0], "--shards", "8", "--nodes", "3")
 	drill.Must(err)
-	if result := clustertest.DecodeJSON[cluster.InitResult](t, output); result.ClusterID == productionID || result.WasInitialized {
+	if result := clustertest.DecodeJSON[membership.InitResult](t, output); result.ClusterID == productionID || result.WasInitialized {
 		t.Fatalf("init returned %+v, expected another cluster than %s", result, productionID)
 	}
 }
@@ -112,7 +113,7 @@ func TestClusterFormsAgainAfterAllAddressesChange(t *testing.T) {
 		}
 		setSeeds(nodes, nodes[0])
 		c.Must(c.StartNodes())
-		waitForStatus(t, c, func(status cluster.Status) bool {
+		waitForStatus(t, c, func(status health.Status) bool {
 			return status.IsHealthy && !slices.ContainsFunc(nodes, func(node *devcluster.Node) bool {
 				listed := findNode(status, node.ID())
 				return listed.PeerAddress != node.PeerAddress || listed.Mode != "ACTIVE"
@@ -152,7 +153,7 @@ func TestRemovalErasesTheReplicasAndRevokesTheCertificate(t *testing.T) {
 	setFlag(revoked, "--tls-cert", files.CertificateFile)
 	setFlag(revoked, "--tls-key", files.KeyFile)
 	revoked.Kill()
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, revoked.ID()).State == cluster.StateDown })
+	waitForStatus(t, c, func(status health.Status) bool { return findNode(status, revoked.ID()).State == health.StateDown })
 	c.Must(revoked.Start())
 	secret, client := rand.Text(), c.NewClient()
 	for index := range 50 {
@@ -172,7 +173,7 @@ func TestRemovalErasesTheReplicasAndRevokesTheCertificate(t *testing.T) {
 	c.Must(c.StartNodes())
 	waitForLog(t, sharing, "joined the cluster")
 	waitForLog(t, revoked, "has revoked the certificate")
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		return len(status.Nodes) == 4 && status.Nodes[3].PeerAddress == sharing.PeerAddress
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -52,7 +52,7 @@ func startNodes(c *clustertest.Cluster, nodes ...*devcluster.Node) {
 
 func waitUntilListed(t *testing.T, c *clustertest.Cluster, nodes []*devcluster.Node) {
 	t.Helper()
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		listedCount := 0
 		for _, listed := range status.Nodes {
 			if slices.ContainsFunc(nodes, func(node *devcluster.Node) bool { return node.ClientAddress == listed.ClientAddress }) {
@@ -180,7 +180,7 @@ func TestRemovedNodeThatMissedAMoveErasesItsData(t *testing.T) {
 				setFlag(removed, "--tls-cert", files.CertificateFile)
 				setFlag(removed, "--tls-key", files.KeyFile)
 				removed.Kill()
-				waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, id).State == cluster.StateDown })
+				waitForStatus(t, c, func(status health.Status) bool { return findNode(status, id).State == health.StateDown })
 				c.Must(errors.Join(err, removed.Start()))
 				waitUntilChecked(t, c)
 			}

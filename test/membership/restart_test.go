@@ -10,7 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -41,8 +41,8 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 		c.Must(node.Start())
 		waitUntilReady(t, node)
 	}
-	waitForStatus(t, c, func(status cluster.Status) bool {
-		return isSettled(status) && !slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.LeaderCount != 4 })
+	waitForStatus(t, c, func(status health.Status) bool {
+		return isSettled(status) && !slices.ContainsFunc(status.Nodes, func(node health.NodeStatus) bool { return node.LeaderCount != 4 })
 	})
 	if err := writes.stop(); err != nil {
 		t.Errorf("writes failed during the rolling restart:\n%v", err)
@@ -65,7 +65,7 @@ func TestWholeClusterAndBareMajorityRestartUnaided(t *testing.T) {
 		for _, node := range nodes {
 			c.Must(node.Start())
 		}
-		waitForStatus(t, c, func(status cluster.Status) bool { return status.UnavailableShardCount == 0 })
+		waitForStatus(t, c, func(status health.Status) bool { return status.UnavailableShardCount == 0 })
 		writes.waitForWrites()
 	}
 	if status := waitForStatus(t, c, isSettled); len(status.Nodes) != 3 || status.Nodes[2].ID != 3 {
@@ -84,7 +84,7 @@ func TestNodeKeepsItsIDAtNewAddresses(t *testing.T) {
 		node.Command[slices.Index(node.Command, flag)+1] = "127.0.0.1:" + strconv.Itoa(firstPort+index)
 	}
 	c.Must(node.Start())
-	waitForStatus(t, c, func(status cluster.Status) bool {
+	waitForStatus(t, c, func(status health.Status) bool {
 		moved := findNode(status, 3)
 		return isSettled(status) && moved.ClientAddress == "127.0.0.1:"+strconv.Itoa(firstPort) && moved.LeaderCount > 0
 	})

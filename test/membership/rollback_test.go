@@ -13,7 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -289,7 +289,7 @@ func TestRunningHolderOfLostWritesStops(t *testing.T) {
 	for _, node := range []*devcluster.Node{r.rolledBack, r.lagging} {
 		waitUntilReady(t, node)
 	}
-	waitForStatus(t, r.Cluster, func(status cluster.Status) bool { return status.UnavailableShardCount == 0 })
+	waitForStatus(t, r.Cluster, func(status health.Status) bool { return status.UnavailableShardCount == 0 })
 	r.holder.Resume()
 	waitForDivergenceExit(t, r.holder)
 }

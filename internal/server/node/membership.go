@@ -6,6 +6,8 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/identity"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -19,7 +21,7 @@ func (n *Node) getCoordinatorID() (id base.NodeID) {
 func (n *Node) checkReady() error {
 	switch {
 	case n.Member.GetTopology() == nil:
-		return cluster.ErrNotInitialized
+		return system.ErrNotInitialized
 	case n.isStopping.Load():
 		return errors.New("this node is stopping")
 	}
@@ -30,7 +32,7 @@ func (n *Node) checkReady() error {
 func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 	endpoint.Release, endpoint.MountPoint = n.Config.Release, n.Directory.GetMountPoint()
 	endpoint.MaxClusterVersion = n.Config.MaxClusterVersion
-	n.Member, err = cluster.Open(cluster.Config{
+	n.Member, err = cluster.Open(system.Config{
 		Directory:      n.Directory,
 		Endpoint:       endpoint,
 		JoinAddresses:  n.Config.JoinAddresses,
@@ -49,12 +51,12 @@ func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 // finishRemoval runs after the log and the engine have closed. It returns no error for the removal itself,
 // so that a supervisor does not restart the server.
 func (n *Node) finishRemoval() error {
-	if !cluster.IsHandedOver(n.Directory) {
+	if !identity.IsHandedOver(n.Directory) {
 		n.Logger.Warn("stopped, because this node was removed from the cluster; its data directory may hold the only copy of writes " +
 			"that a restore replaced, so read it with `stillpoint node dump` before deleting it")
 		return nil
 	}
 	n.Logger.Warn("stopped, because this node was removed from the cluster; to join as a new node, start on an empty data directory, " +
 		"and keep any files in replaced/ and damaged/, which may have writes that the cluster lacks")
-	return cluster.EraseHandedOverData(n.Directory)
+	return identity.EraseHandedOverData(n.Directory)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -134,7 +135,7 @@ func Run(ctx context.Context, config Config, environment Environment) error {
 	switch {
 	case errors.Is(err, multiraft.ErrDiverged):
 		return n.Member.RecordDivergence(err)
-	case errors.Is(err, base.ErrCorrupt), errors.Is(err, multiraft.ErrOutdatedDisk), errors.Is(err, cluster.ErrNotMember):
+	case errors.Is(err, base.ErrCorrupt), errors.Is(err, multiraft.ErrOutdatedDisk), errors.Is(err, system.ErrNotMember):
 		path, quarantineErr := n.Directory.Quarantine()
 		if quarantineErr != nil {
 			return errors.Join(err, fmt.Errorf("quarantine the data directory: %w", quarantineErr))
@@ -146,7 +147,7 @@ func Run(ctx context.Context, config Config, environment Environment) error {
 		}
 		n.Logger.Error("quarantined this node's state; it restarts as a new node and its shards are rebuilt from their other replicas", "cause", err, "path", path)
 		return ErrQuarantined
-	case errors.Is(err, cluster.ErrRemoved):
+	case errors.Is(err, system.ErrRemoved):
 		return n.finishRemoval()
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
 		return nil
@@ -172,7 +173,7 @@ func (n *Node) waitForStop(ctx context.Context) (err error) {
 	}
 	n.isStopping.Store(true)
 	n.Member.ReportStop()
-	if err == nil || errors.Is(err, cluster.ErrRemoved) {
+	if err == nil || errors.Is(err, system.ErrRemoved) {
 		n.Logger.Info("handing leadership over")
 		handOverContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
 		defer cancel()

@@ -62,7 +62,7 @@ func (s *simulation) formSite(random *rand.Rand) (*site, error) {
 		Security:          auth.Options{IsInsecure: true},
 		DeploymentName:    drawElement(random, "", "production"),
 		RebuildDelay:      drawElement(random, time.Minute, node.DefaultRebuildDelay),
-		MaxClusterVersion: drawElement(random, base.ClusterVersion3, base.MaxClusterVersion, base.MaxClusterVersion),
+		MaxClusterVersion: drawElement(random, base.MinClusterVersion, base.MaxClusterVersion, base.MaxClusterVersion),
 	}}
 	s.Trace.Info("forming a cluster", "node_count", formed.nodeCount, "cluster_version", formed.config.MaxClusterVersion, "deployment_name", formed.config.DeploymentName)
 	for range formed.nodeCount {

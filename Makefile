@@ -17,6 +17,7 @@ build:
 test:
 	$(GO_TEST) ./test/mutation ./...
 	$(GO_TEST) -tags faults $$(dirname $$(grep -rl --include='*_test.go' '^//go:build faults' .) | sort -u)
+	$(NODE_SIMULATION) -run TestScenarios
 
 test-race:
 	CGO_ENABLED=1 GOFLAGS=-race $(GO_TEST) -p 16 ./internal/network/... ./internal/replication/... ./internal/shard/... ./internal/server/... \

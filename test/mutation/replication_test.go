@@ -15,7 +15,7 @@ func init() {
 		{"stop after a failed sync", "internal/replication/multiraft/host.go", "position, err = h.log.Append(frame)", "position, _ = h.log.Append(frame)", unsyncedFrameTests},
 		{"durable term and vote", "internal/replication/multiraft/log_writer.go", "if mustSync {", "if len(entries) > 0 {", simulatorTests},
 		{"quorum check of reads", "internal/replication/multiraft/confirmations.go", "return id == r.id || slices", "return true || slices", simulatorTests},
-		{"outdated disk check", "internal/replication/rollback/history.go", "if seen > h.Durable || h.findGap(seen) >= 0 {", "if false {", simulatorTests},
+		{"outdated disk check", "internal/replication/rollback/history.go", "if seen > max(h.Durable, h.abandoned) || h.findGap(seen) >= 0 {", "if false {", simulatorTests},
 		{"durable index before truncation", "internal/replication/multiraft/log_truncation.go", "w.core.Environment.GetDurableIndex(r.group)", "r.log.appliedIndex", simulatorTests},
 		{"commit notice in elections", "internal/replication/multiraft/election.go", "if e.membership.targetVersion != 0 &&", "if false &&", selectCoreTests("AnyStepOfAMove")},
 		{"clock quorum", "internal/replication/multiraft/clock.go", "candidate != 0 && members.hasQuorum(isDemanded)", "candidate > offset && isDemanded(voter)", selectCoreTests("MinorityOfClocks")},

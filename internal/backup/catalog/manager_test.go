@@ -104,6 +104,26 @@ func TestDecidedAttemptOutlastsARepositoryOutage(t *testing.T) {
 	}
 }
 
+func TestSlowSystemGroupDoesNotCountAgainstTheRepository(t *testing.T) {
+	c := newTestCluster(t)
+	var delayedStores []Action
+	c.intercept = func(action Action) bool {
+		_, isStore := action.(Store)
+		isDelayed := isStore && c.manager.catalog.Decision != nil
+		if isDelayed {
+			delayedStores = append(delayedStores, action)
+		}
+		return isDelayed
+	}
+	c.run(c.manager.Submit(c.now, "decided", 0))
+	c.run(c.manager.Submit(c.now, "waiting", 0))
+	c.runFor(CommitTimeout + time.Second)
+	c.intercept = nil
+	c.run(delayedStores, nil)
+	c.runFor(CommitTimeout)
+	c.expectOutcome("waiting", StateComplete, "2:COMPLETE")
+}
+
 func TestRepositoryFailuresEndARequest(t *testing.T) {
 	c := newTestCluster(t)
 	c.intercept = interceptAll[Stage]

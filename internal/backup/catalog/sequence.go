@@ -121,6 +121,9 @@ func (p *publisher) advanceSequence() {
 	switch {
 	case p.staging != nil || p.storedVersion < p.decisionVersion:
 	case c.Decision != nil:
+		if isFirstTry := p.statementTime == 0; isFirstTry {
+			p.commitDeadline = now + CommitTimeout // The time that the system group took is not the repository's.
+		}
 		if now >= p.commitDeadline {
 			p.handlePublishTimeout()
 		}
@@ -222,7 +225,7 @@ func (p *publisher) decide(result StageResult) {
 	}
 	c.Decision = decision
 	p.markChanged()
-	p.staging, p.decisionVersion, p.statementTime, p.commitDeadline = nil, p.version, 0, p.now.Monotonic+CommitTimeout
+	p.staging, p.decisionVersion, p.statementTime = nil, p.version, 0
 }
 
 // OnPublished answers a Publish.

@@ -4,7 +4,7 @@
 
 A cluster guessed from addresses, `--join` lists and file times whether it was a copy, and then started a new series. A reboot at new addresses
 looked like a copy, and a volume clone at the same addresses did not. The clone took the series, and its `shard recover` fenced the original.
-Rule 8 of `models/sites/identity.pml` replaces the guess.
+Rule 8 of `models/identity/identity.pml` replaces the guess.
 
 ## When the observation is skipped
 
@@ -28,3 +28,9 @@ Each observation delays backups by 12.5 s, so it runs only if nothing proves it 
 - A full directory cannot store a claim, and only a deletion frees it. A claim that would have been accepted therefore counts.
 - The first statement of a series needs no claim. It changes nothing that exists, and is what tells a new repository from an unmounted one.
 - Claims start before `upgrade finalize`, since 0.2.1 ignores their document and their objects. A coordinator of 0.2.1 renews nothing, so a clone is recognized only while one of this release runs.
+
+## Slow disks
+
+Each claim is a commit of the system group, and the coordinator makes its commits one at a time. With syncs of 2 s, the wait for a decision's commit used up
+the 20 s that the repository has for a statement, and one of three restores failed at its safety snapshot. That timeout now starts once the decision is
+durable, and three of three passed, in 189 to 192 s. Committing concurrent updates together would shorten such a restore, and is untried.

@@ -69,7 +69,7 @@ Over 700 runs with random actions, while 0.3 was being written:
 | A rolled-back disk served, because no absence was recorded for 12.5 s after a full restart. | A power loss of all, then a partition and a rollback | Fixed |
 | No node served after a power loss, because none started to observe the incarnation. | One disk was lost before | Fixed |
 | A read-only TXN returned half a transfer before `--accept-partial`, in 5 of 68 runs of one seed. | It was in flight when the shards were re-formed | Fixed: 0 of 80 |
-| Two of five accepted copies were quarantined, and a shard lost its majority. | Copies from different instants, of which the others are admitted first | STATE
+| Two of five accepted copies were quarantined, and a shard lost its majority. | Copies from different instants, of which the others are admitted first | Fixed; one rerun of that seed passed |
 
 ## Fixed bugs that it finds again
 

@@ -43,3 +43,10 @@ but that is a guess: it has not run on servers with cores of their own.
 - Each cut decodes every chain's table entries, and each partition reads all shards' votes.
 - A merge or a base that ends after the previous cut is compared whole. An export that always starts at the previous mark would avoid that.
 - `revert` and `diff` read every earlier value. For keys scattered over 30 TB that approaches a scan, unless pieces get filters.
+
+## The due keys delayed exports
+
+At first an export waited without a limit for the listing of due keys, which took up to 4,096 keys from the expiry index. Beside values of megabytes,
+in `test/memory`, a listing took up to 10 s, and one snapshot failed three times with "the export made no progress for 15s". The record is only an
+optimization, so the export now waits at most 1 s, and the listing takes 512 keys, as a round of deletions does. The slowest listing then took 3.3 s
+(one run each). A shard with more due keys has no record in that cut, and readers scan it.

@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// maxDueKeyCount bounds a record.DueKeys. A shard with more has none in that cut, so readers scan it.
-const maxDueKeyCount = 4096
+// A shard that exceeds one of these bounds has no record.DueKeys in that cut, so readers scan it.
+const (
+	maxDueKeyCount = 4096
+	// dueKeyListingTimeout bounds the delay of an export.
+	dueKeyListingTimeout = time.Second
+)
 
 var errTooManyDueKeys = errors.New("the due keys exceed their limit, or the expiry index is incomplete")
 
@@ -19,6 +24,8 @@ type DueKeyListing struct {
 	// lists is complete when done is closed.
 	lists map[base.GroupID]*dueKeyList
 	done  chan struct{}
+	// deadline ends the listing and the waits for it.
+	deadline time.Time
 }
 
 type dueKeyList struct {
@@ -29,7 +36,7 @@ type dueKeyList struct {
 
 // StartDueKeyListing must be called while the apply gate is closed. It does not block, and its work ends by itself.
 func (s *Service) StartDueKeyListing() *DueKeyListing {
-	listing := &DueKeyListing{lists: map[base.GroupID]*dueKeyList{}, done: make(chan struct{})}
+	listing := &DueKeyListing{lists: map[base.GroupID]*dueKeyList{}, done: make(chan struct{}), deadline: time.Now().Add(dueKeyListingTimeout)}
 	s.shardsMutex.RLock()
 	defer s.shardsMutex.RUnlock()
 	for group, local := range s.shards {
@@ -42,16 +49,22 @@ func (s *Service) StartDueKeyListing() *DueKeyListing {
 	}
 	s.background.Go(func() {
 		defer close(listing.done)
+		ctx, cancel := context.WithDeadline(s.lifetime, listing.deadline)
+		defer cancel()
 		for _, list := range listing.lists {
-			list.err = s.fillDueKeyList(list)
+			list.err = s.fillDueKeyList(ctx, list)
 		}
 	})
 	return listing
 }
 
-func (s *Service) fillDueKeyList(list *dueKeyList) error {
+func (s *Service) fillDueKeyList(ctx context.Context, list *dueKeyList) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	group, nowMillis := list.shard.group, list.shard.estimateTimeMillis()
-	recordKeys, nextMillis, err := list.shard.stored.ListDueKeys(nowMillis, maxDueKeyCount)
+	// Every later call rereads the listed keys until they are deleted, so a higher limit would slow their deletion.
+	recordKeys, nextMillis, err := list.shard.stored.ListDueKeys(nowMillis, reclaimBatchCount)
 	if err != nil {
 		return err
 	}
@@ -72,7 +85,7 @@ func (s *Service) fillDueKeyList(list *dueKeyList) error {
 	if err != nil {
 		return err
 	}
-	return changes(s.lifetime, func(changed base.Record) error {
+	return changes(ctx, func(changed base.Record) error {
 		if record.Kind(changed.Key[record.PrefixLength-1]) == record.KindValue {
 			list.Keys = append(list.Keys, bytes.Clone(changed.Key[record.PrefixLength:]))
 		}
@@ -83,12 +96,25 @@ func (s *Service) fillDueKeyList(list *dueKeyList) error {
 	})
 }
 
-// WaitForRecord returns the encoded record.DueKeys of group at appliedIndex, if they are known.
-func (l *DueKeyListing) WaitForRecord(ctx context.Context, group base.GroupID, appliedIndex uint64) (encoded base.Record, isKnown bool) {
+// waitUntilDone reports whether the listing has ended. It waits at most until the deadline.
+func (l *DueKeyListing) waitUntilDone(ctx context.Context) bool {
 	select {
 	case <-ctx.Done():
-		return base.Record{}, false
+	case <-time.After(time.Until(l.deadline)):
 	case <-l.done:
+	}
+	select {
+	case <-l.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// WaitForRecord returns the encoded record.DueKeys of group at appliedIndex, if they are known.
+func (l *DueKeyListing) WaitForRecord(ctx context.Context, group base.GroupID, appliedIndex uint64) (encoded base.Record, isKnown bool) {
+	if !l.waitUntilDone(ctx) {
+		return base.Record{}, false
 	}
 	list := l.lists[group]
 	if list == nil || list.err != nil || list.AppliedIndex != appliedIndex {

@@ -11,7 +11,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -42,11 +41,7 @@ type coordinator struct {
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
 	// undecidedSlots is rebuilt by each tick. See addUndecidedSlots.
-	undecidedSlots map[base.Slot]bool
-	limits         participantLimits
-	congestion     congestionControl
-	// homeProgress has the homes whose logs attempts awaited at the last tick.
-	homeProgress    map[base.GroupID]appliedProgress
+	undecidedSlots  map[base.Slot]bool
 	releaser        releaser
 	participants    []record.Participant
 	writeSetEncoder writeSetEncoder
@@ -55,8 +50,7 @@ type coordinator struct {
 func newCoordinator(n *network) *coordinator {
 	return &coordinator{
 		network: n, jobsByID: map[uint64]*Transaction{}, undecidedSlots: map[base.Slot]bool{},
-		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{}, limits: participantLimits{},
-		congestion: congestionControl{suspicions: map[base.NodeID]suspicion{}},
+		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{},
 	}
 }
 
@@ -130,10 +124,6 @@ func (c *coordinator) tryStart(job *Transaction) {
 	if c.usesUndecidedSlot(job) {
 		c.startTimeouts(job)
 		job.awaitsUndecidedSlot = true
-		return
-	}
-	if job.attemptCount == 0 && !isExecuted && !c.tryAdmitAttempt(job) {
-		c.refuse(job, pace.ErrOverloaded)
 		return
 	}
 	c.startTimeouts(job)

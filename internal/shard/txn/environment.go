@@ -67,16 +67,6 @@ func (e *nodeEnvironment) GetMaxTimeLagMillis(group base.GroupID) int64 {
 	return e.Host.GetMaxTimeLagMillis(group)
 }
 
-// IsNetworkCongested implements networkObserver.
-func (e *nodeEnvironment) IsNetworkCongested(node base.NodeID) bool {
-	return e.Transport.IsNetworkCongested(transport.LaneTransaction, node)
-}
-
-// CoalesceWrites implements writeCoalescer.
-func (e *nodeEnvironment) CoalesceWrites(duration time.Duration) {
-	e.Transport.CoalesceWrites(duration)
-}
-
 func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {
 	return e.Transport.IsSuspected(transport.LaneTransaction, node)
 }

@@ -22,7 +22,7 @@ const (
 
 // getResendInterval returns the time in which a bucket gains one token.
 func (n *network) getResendInterval() time.Duration {
-	return min(n.extendForCongestion(time.Duration(n.GetNodeCount())*resendIntervalPerNode), deferredSendTimeout)
+	return min(time.Duration(n.GetNodeCount())*resendIntervalPerNode, deferredSendTimeout)
 }
 
 // sendRateLimited is like send, but opens a packet only with a token. It returns the longest delay of sent.

@@ -49,7 +49,6 @@ func (r *coordinatorRole) receivePacket(from base.NodeID, packet []byte) error {
 	return r.window.decodePacket(packet, prefetch, func(received *message) {
 		switch received.kind {
 		case messageVote:
-			r.coordinator.observeVote(from, received)
 			r.coordinator.handleVote(from, received)
 		case messageAcknowledge:
 			r.coordinator.handleAcknowledgement(from, received)
@@ -78,7 +77,7 @@ func (r *coordinatorRole) receiveHandover(received *handover) {
 }
 
 func (r *coordinatorRole) tick() (isActive bool) {
-	return r.network.runTicks(r.coordinator.tick, r.reader.tick, r.coordinator.tickCongestion)
+	return r.network.runTicks(r.coordinator.tick, r.reader.tick)
 }
 
 func (r *coordinatorRole) flush(passHandover func(*handover)) {

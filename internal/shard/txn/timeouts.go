@@ -63,10 +63,6 @@ func (c *coordinator) tick() (isActive bool) {
 		}
 	}
 	c.jobList = slices.DeleteFunc(c.jobList, func(job *Transaction) bool { return job.phase == phaseFinished })
-	if len(c.limits) > 0 {
-		c.limits.updateLimits(c.jobList, c.GetNodeCount(), c.now)
-	}
-	c.cancelStalledPermits()
 	c.releaser.sendReleases(c.network)
 	if c.now >= c.nextPruneTime {
 		c.nextPruneTime = c.now + time.Second
@@ -158,9 +154,6 @@ func (c *coordinator) repeatDueRequests(job *Transaction) (hasUnavailableShard b
 		hasUnavailableShard = hasUnavailableShard || isUnavailable
 		if awaited.state == partRequested && c.now-awaited.firstSendTime >= silenceTimeout && !c.isQueued(&awaited.delivery, awaited.group) {
 			c.silentShards[awaited.group] = true
-		}
-		if (awaited.state == partRequested || job.phase == phaseAnnouncing) && awaited.target != 0 && !awaited.isTargetSuspected {
-			c.limits.noteUnanswered(job, awaited, c.now)
 		}
 		if needsResend && awaited.state == partForwarded {
 			awaited.target = c.findLeader(awaited.group) // Only the middle shard knows whether it is due.

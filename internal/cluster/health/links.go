@@ -163,7 +163,7 @@ func (p *Prober) WatchLinks() {
 
 // takeSuspects returns the working nodes with which an exchange has failed, except those in tracked.
 func (p *Prober) takeSuspects(tracked []base.NodeID) []base.NodeID {
-	peers, current := p.Transport.TakeSuspects(), p.GetTopology()
+	peers, current := p.Transport.FailureDetector.TakeSuspects(), p.GetTopology()
 	for _, replica := range p.Host.ListReplicas() {
 		for _, voter := range replica.LaggingVoters {
 			if voter != replica.Replica && !p.Host.IsPeerUp(voter.Node()) {

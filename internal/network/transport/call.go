@@ -109,7 +109,7 @@ func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context
 func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to base.NodeID, request Request) (Response, error) {
 	response, err := m.CallAddress(ctx, t, strconv.FormatUint(uint64(to), 10)+nodeHostSuffix, request)
 	if _, isRemote := errors.AsType[*RemoteError](err); !isRemote && !m.IsProbe {
-		t.recordFailure(to, err)
+		t.FailureDetector.recordFailure(to, err)
 	}
 	return response, err
 }

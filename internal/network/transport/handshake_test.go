@@ -127,7 +127,7 @@ func TestRemovedAuthorityClosesOpenConnections(t *testing.T) {
 }
 
 func TestSilenceIsSuspectedOnlyAfterAnUnansweredPing(t *testing.T) {
-	var detector silenceDetector
+	var detector laneHistory
 	for _, step := range []struct {
 		milliseconds          int64
 		frameCount            uint64
@@ -149,7 +149,7 @@ func TestBlockedPeerIsSuspectedUntilItAnswers(t *testing.T) {
 	sender.Send(LaneTransaction, 2, nil)
 	testkit.WaitUntil(t, "the peer is suspected", func() bool { return sender.IsSuspected(LaneTransaction, 2) })
 	testkit.WaitUntil(t, "the peer is listed", func() bool {
-		return sender.IsSuspected(LaneTransaction, 2) && slices.Contains(sender.TakeSuspects(), 2)
+		return sender.IsSuspected(LaneTransaction, 2) && slices.Contains(sender.FailureDetector.TakeSuspects(), 2)
 	})
 	close(resume)
 	testkit.WaitUntil(t, "the suspicion ends", func() bool { return !sender.IsSuspected(LaneTransaction, 2) })

@@ -79,7 +79,7 @@ func (t *Transport) Warm(ctx context.Context, lane Lane, node base.NodeID) error
 		}
 	}
 	if err != nil {
-		t.recordFailure(node, err)
+		t.FailureDetector.recordFailure(node, err)
 		return fmt.Errorf("warm %s lane to node %d: %w", lane, node, err)
 	}
 	return nil

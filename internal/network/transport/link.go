@@ -47,7 +47,7 @@ type link struct {
 	dialFailedAt time.Time
 	pingSequence uint64
 	pings        map[uint64]chan error
-	silence      silenceDetector
+	silence      laneHistory
 	coalescing   writeCoalescer
 	congestion   congestionDetector
 

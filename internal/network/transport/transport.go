@@ -79,6 +79,8 @@ type identity struct {
 // Transport is one node's endpoint. All methods are safe for concurrent use, and handlers may be
 // registered at any time.
 type Transport struct {
+	FailureDetector *FailureDetector
+
 	options     Options
 	listener    net.Listener
 	ctx         context.Context // ends at Close
@@ -101,7 +103,6 @@ type Transport struct {
 
 	mu                sync.Mutex
 	peerDownCallbacks []func(base.NodeID)
-	suspects          map[base.NodeID]struct{}
 	// handshaking lists the accepted sockets that have not finished their handshake, oldest first.
 	handshaking []*socket
 }
@@ -115,7 +116,8 @@ func New(listener net.Listener, options Options) *Transport {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
-	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64(), suspects: map[base.NodeID]struct{}{}}
+	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64()}
+	t.FailureDetector = NewFailureDetector(t.readActivity)
 	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.identity.Store(&identity{})
@@ -221,6 +223,6 @@ func (t *Transport) dialNode(ctx context.Context, request handshakeRequest) (*co
 		return nil, fmt.Errorf("node %d has no known address: %w", request.to, ErrUnreachable)
 	}
 	connection, err := t.dialAddress(ctx, address, request)
-	t.recordFailure(request.to, err)
+	t.FailureDetector.recordFailure(request.to, err)
 	return connection, err
 }

@@ -21,7 +21,7 @@ const (
 	// tickInterval is the period of each leader's upkeep. heartbeatInterval is that of node
 	// heartbeats, and of the ticks of an idle node, whose CPU use is mostly wake-ups.
 	tickInterval      = 100 * time.Millisecond
-	heartbeatInterval = 2 * tickInterval
+	heartbeatInterval = transport.HeartbeatInterval
 	// waitInterval is the timer resolution while a replica has no leader or has blocked proposals.
 	waitInterval = 10 * time.Millisecond
 )
@@ -59,10 +59,8 @@ type CoreConfig struct {
 	Environment Environment
 	Random      *rand.Rand
 	Logger      *slog.Logger
-	// GetActivityCount, unless nil, is transport.Transport.GetActivityCount.
-	GetActivityCount func(base.NodeID) uint64
-	// GetSendProgress, unless nil, is transport.Transport.GetSendProgress.
-	GetSendProgress func(base.NodeID) transport.SendProgress
+	// FailureDetector decides when a peer is down. The default judges by its batches alone.
+	FailureDetector *transport.FailureDetector
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.
@@ -93,7 +91,6 @@ type Core struct {
 	peerTable
 	logWriter
 	diskState
-	sendHistories map[base.NodeID]sendHistory
 
 	nextTickTime time.Duration
 	// nextWaitTime is when election timers and queued proposals are next examined, or 0.
@@ -208,7 +205,6 @@ func (c *Core) Stop() {
 
 func (c *Core) runTick() {
 	c.tickPeers()
-	c.detectOneWayPartitions()
 	c.rounds.update(c.now)
 	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
 	haveClocksChanged := c.updateClockEstimates()

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
@@ -317,10 +318,10 @@ func TestCoordinatorWinsAgainDespiteASlowSync(t *testing.T) {
 func TestStalledConnectionToAnActivePeerDeposesNoLeaderForALimitedTime(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	for _, n := range c.nodes {
-		n.GetActivityCount = func(base.NodeID) uint64 { return uint64(c.now) }
+		n.FailureDetector = transport.NewFailureDetector(func(base.NodeID) transport.PeerActivity { return transport.PeerActivity{ReceiveCount: uint64(c.now)} })
 	}
 	c.isCut = isolateNode(1)
-	c.runFor(congestedPeerTimeout - 2*heartbeatInterval)
+	c.runFor(transport.HeartbeatTimeout - 2*heartbeatInterval)
 	for _, n := range c.nodes[:3] {
 		if status := n.statuses[testGroup]; status.Leader != 1 {
 			t.Fatalf("status on node %d = %+v, expected node 1 to lead", n.id, status)

@@ -127,9 +127,8 @@ func Open(config Config) (*Host, error) {
 		}
 	}
 	h.core, err = NewCore(CoreConfig{
-		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, GetActivityCount: config.Transport.GetActivityCount,
+		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, FailureDetector: config.Transport.FailureDetector,
 		Random:           rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.Node))),
-		GetSendProgress:  config.Transport.GetSendProgress,
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)
 	if err != nil {

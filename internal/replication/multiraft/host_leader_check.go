@@ -6,6 +6,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 const leaderCheckInterval = time.Second
@@ -31,7 +32,7 @@ func (h *Host) checkLeaderIsIntact(group base.GroupID) {
 			leader, committedIndex = r.leader.Node(), r.log.appliedIndex
 		}
 	})
-	ctx, cancel := context.WithTimeout(h.lifetime, congestedPeerTimeout)
+	ctx, cancel := context.WithTimeout(h.lifetime, transport.HeartbeatTimeout)
 	defer cancel()
 	if leader != 0 && h.transfers.HasIntactReplica(ctx, leader, group) {
 		h.run(func(*Core) { r.receiver.intactIndex = committedIndex })

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 const (
@@ -113,7 +114,7 @@ func (l *leadership) examineFollowers() {
 			return
 		}
 		// The first response to a new leader can take longer than Raft's quorum check.
-		mayRespond := progress.Match > 0 || !l.core.isExpired(l.electionTime, congestedPeerTimeout)
+		mayRespond := progress.Match > 0 || !l.core.isExpired(l.electionTime, transport.HeartbeatTimeout)
 		if !progress.RecentActive && mayRespond {
 			silent = append(silent, raftID)
 		}

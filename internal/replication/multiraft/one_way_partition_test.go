@@ -13,13 +13,13 @@ func TestActiveLeaderIsReplacedOnlyIfItAcknowledgesNothing(t *testing.T) {
 	for _, isAcknowledging := range []bool{false, true} {
 		c := newScriptedCluster(t, 1)
 		for _, n := range c.nodes {
-			n.GetActivityCount = func(base.NodeID) uint64 { return uint64(c.now) }
-			n.GetSendProgress = func(node base.NodeID) transport.SendProgress {
-				if node == 1 && !isAcknowledging {
-					return transport.SendProgress{HasUnacknowledgedData: true}
+			n.FailureDetector = transport.NewFailureDetector(func(node base.NodeID) (activity transport.PeerActivity) {
+				activity.ReceiveCount, activity.HasUnacknowledgedData = uint64(c.now), true
+				if node != 1 || isAcknowledging {
+					activity.AcknowledgedBytes = uint64(c.now)
 				}
-				return transport.SendProgress{AcknowledgedBytes: uint64(c.now), HasUnacknowledgedData: true}
-			}
+				return activity
+			})
 		}
 		c.isCut = isolateNode(1)
 		c.runFor(1500 * time.Millisecond)

@@ -1,20 +1,19 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 const (
 	// peerTimeout is the silence after which a peer is down.
-	peerTimeout = 800 * time.Millisecond
-	// congestedPeerTimeout replaces it while other data arrives from the peer. On a congested network, one
-	// connection can stall for seconds, and an election would only add to the load.
-	congestedPeerTimeout = 4 * time.Second
+	peerTimeout = transport.SilenceTimeout
 	// peerIdleTimeout is how long a node keeps answering a peer with which it shares no group.
 	peerIdleTimeout = 3 * time.Second
 	// startupTimeout bounds how long a restarted node waits for all peers to check its disk.
@@ -60,9 +59,6 @@ type peer struct {
 	heardTime, sentTime, upTime, requestUntil time.Duration
 	// sentMillis is the peer's wall time when it sent the last batch that has arrived.
 	sentMillis int64
-	// activityCount was read at pollTime. It last grew after activityTime.
-	activityCount          uint64
-	pollTime, activityTime time.Duration
 	// contactUntil is when the peer stops counting as a witness of this node's log.
 	contactUntil time.Duration
 	// isContactExtended is set if a pause of this process has postponed contactUntil since the peer last renewed it.
@@ -103,6 +99,7 @@ type peerTable struct {
 }
 
 func (c *Core) startPeers(seenSequences map[base.NodeID]uint64) {
+	c.FailureDetector = cmp.Or(c.FailureDetector, transport.NewFailureDetector(nil))
 	c.peerTable = peerTable{core: c, peers: map[base.NodeID]*peer{}, seenSequences: seenSequences, startTime: -1}
 }
 
@@ -307,24 +304,12 @@ func (t *peerTable) tickPeers() {
 	t.updateAvailability()
 	for _, p := range t.orderedPeers {
 		p.catchUp.resetIfIdle(t.core.now)
-		t.pollActivity(p)
-		p.isHeard = p.isHeard && !t.core.isExpired(max(p.heardTime, p.activityTime), peerTimeout) && !t.core.isExpired(p.heardTime, congestedPeerTimeout)
+		p.isHeard = p.isHeard && !t.core.FailureDetector.IsDown(p.id, p.heardTime, t.core.now)
 		t.updatePeer(p)
 		if (p.isNeeded || t.core.now < p.requestUntil) && t.core.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {
 			t.openBatch(p)
 		}
 	}
-}
-
-func (t *peerTable) pollActivity(p *peer) {
-	if t.core.GetActivityCount == nil {
-		return
-	}
-	count := t.core.GetActivityCount(p.id)
-	if count != p.activityCount {
-		p.activityTime = p.pollTime
-	}
-	p.activityCount, p.pollTime = count, t.core.now
 }
 
 // openBatch makes the current Flush send a batch to p, and returns the batch.

@@ -7,7 +7,7 @@ import (
 
 func TestSilentPeerGetsOnePingASecondOnAnOpenConnection(t *testing.T) {
 	for isConnected, expectedCount := range map[bool]int{true: 5, false: 124} {
-		var detector silenceDetector
+		var detector laneHistory
 		pingCount := 0
 		for now := time.Unix(0, 0); now.Unix() < 5; now = now.Add(20 * time.Millisecond) {
 			if mustPing, _ := detector.poll(now, 0); mustPing && detector.takeSend(now, isConnected) {

@@ -16,6 +16,9 @@ const (
 	// FeatureStartClaims is the claim that a quorum of witnesses accepts before a process votes.
 	FeatureStartClaims Feature = 4
 
+	// FeatureLoadPlacement is the home of a shard in the topology, and the CPU use and the scans in a node's report.
+	FeatureLoadPlacement Feature = 4
+
 	// FeatureIncarnations is the claim of the cluster coordinator in the repository.
 	FeatureIncarnations Feature = 4
 

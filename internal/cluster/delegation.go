@@ -32,8 +32,8 @@ func (m *Member) SetCopyHandler(handleCopy func(isFinal bool) error) {
 func (m *Member) ReportStop() { m.reporter.ReportStop() }
 
 // SetLoadSource calls [health.Reporter.SetLoadSource].
-func (m *Member) SetLoadSource(getLoad func(base.GroupID) health.ShardLoad) {
-	m.reporter.SetLoadSource(getLoad)
+func (m *Member) SetLoadSource(source health.LoadSource) {
+	m.reporter.SetLoadSource(source)
 }
 
 // GetMissedPause calls [lease.Holder.GetMissedPause].

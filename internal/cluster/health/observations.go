@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -20,8 +21,10 @@ type Observations struct {
 	DiskSpace  map[base.NodeID]DiskSpace
 	// SchedulerDelays holds the mean time for which the goroutines of each node wait for a processor.
 	SchedulerDelays map[base.NodeID]time.Duration
-	Coordinator     base.NodeID
-	WallTime        time.Time
+	// NodeUsage lacks the nodes that have reported none.
+	NodeUsage   map[base.NodeID]placement.NodeUsage
+	Coordinator base.NodeID
+	WallTime    time.Time
 }
 
 // Leadership is the report of the node that serves a group. Node is 0 if none does.
@@ -46,7 +49,7 @@ func (l Leadership) isPlausible(current *topology.Topology) bool {
 // NewObservations returns observations without any report.
 func NewObservations(current *topology.Topology, coordinator base.NodeID, wallTime time.Time) Observations {
 	return Observations{
-		Leaderships: make([]Leadership, current.GetShardCount()+1), Health: make(map[base.NodeID]NodeHealth),
+		Leaderships: make([]Leadership, current.GetShardCount()+1), Health: make(map[base.NodeID]NodeHealth), NodeUsage: make(map[base.NodeID]placement.NodeUsage),
 		DiskSpace: make(map[base.NodeID]DiskSpace), SchedulerDelays: make(map[base.NodeID]time.Duration), Coordinator: coordinator, WallTime: wallTime,
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
@@ -51,6 +52,9 @@ func (m *Monitor) Observe(current *topology.Topology) Observations {
 	for node, report := range m.received.reports {
 		observed.AddLeaderships(current, node, report.Groups)
 		observed.Health[node], observed.SchedulerDelays[node] = report.Health, report.SchedulerDelay
+		if report.NodeUsage != (placement.NodeUsage{}) {
+			observed.NodeUsage[node] = report.NodeUsage
+		}
 		if report.DiskSpace != (DiskSpace{}) {
 			observed.DiskSpace[node] = report.DiskSpace
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -39,6 +40,7 @@ type nodeReport struct {
 	LogSequence    uint64
 	DiskSpace      DiskSpace
 	SchedulerDelay time.Duration
+	NodeUsage      placement.NodeUsage `json:",omitzero"`
 	// Usage has the order of Groups.
 	Usage []ShardUsage
 }
@@ -76,15 +78,6 @@ type NodeHealth struct {
 // DiskSpace describes the file system of a data directory. Writes are refused below ReserveBytes.
 type DiskSpace struct{ FreeBytes, ReserveBytes int64 }
 
-// ShardLoad is the recent request rate of one shard.
-type ShardLoad struct {
-	ReadsPerSecond  int64 `json:"reads_per_second"`
-	WritesPerSecond int64 `json:"writes_per_second"`
-}
-
-// SumRates returns the reads and writes a second.
-func (l ShardLoad) SumRates() int64 { return l.ReadsPerSecond + l.WritesPerSecond }
-
 // ShardUsage is what the leader of a shard measures.
 type ShardUsage struct {
 	StoredBytes int64 `json:"stored_bytes"`
@@ -109,36 +102,6 @@ func ListGroupReports(current *topology.Topology, replicas []multiraft.ReplicaSt
 
 func hasReachedPlacement(leader multiraft.ReplicaStatus, shard *topology.Shard) bool {
 	return leader.IsSettled && len(leader.Learners) == 0 && slices.Equal(leader.Voters, slices.Sorted(slices.Values(shard.Replicas)))
-}
-
-// SetLoadSource sets the function that measures the shards that this node leads. Call it before Start.
-func (r *Reporter) SetLoadSource(getLoad func(base.GroupID) ShardLoad) {
-	r.loads.getLoad = getLoad
-}
-
-// loadSampleInterval is the shortest time over which a request rate is measured. Reports can be
-// milliseconds apart, and one applied batch would then look like a spike.
-const loadSampleInterval = time.Second
-
-// loadSampler limits the calls of getLoad, which returns a shard's rates since the previous call.
-type loadSampler struct {
-	getLoad    func(base.GroupID) ShardLoad
-	sampleTime time.Time
-	samples    map[base.GroupID]ShardLoad
-}
-
-// sampleLoads returns the rates of the shards in groups, or the previous result if that is recent.
-func (s *loadSampler) sampleLoads(groups []GroupReport, now time.Time) map[base.GroupID]ShardLoad {
-	if s.getLoad == nil || now.Sub(s.sampleTime) < loadSampleInterval {
-		return s.samples
-	}
-	s.sampleTime, s.samples = now, make(map[base.GroupID]ShardLoad, len(groups))
-	for _, led := range groups {
-		if led.Group != base.SystemGroup {
-			s.samples[led.Group] = s.getLoad(led.Group)
-		}
-	}
-	return s.samples
 }
 
 // Reporter keeps the coordinator's view of this node current.
@@ -200,14 +163,15 @@ func (r *Reporter) SendReports() {
 			Groups: ListGroupReports(current, replicas), Health: r.MeasureHealth(),
 		}
 		report.Health.UnsavedShards = listUnsavedShards(current, replicas)
-		isUsageDue := time.Since(sendTime) >= system.ScaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
+		r.loads.sampleCounters(replicas, time.Now())
+		isUsageDue := r.isUsageDue(current, sent, time.Since(sendTime))
 		isSentReportStale := key != sentKey || !report.hasSameState(sent)
 		if mustRegister || isUsageDue || isSentReportStale {
 			isSequenceOld := time.Since(sequenceTime) >= system.ScaleInterval(0, sequenceIntervalPerNode, len(current.Nodes)) || !report.hasSameState(sent)
 			if key != sentKey || (isSequenceOld && r.isSequenceReportDue(sent.LogSequence)) {
 				report.LogSequence, sequenceTime = r.Host.GetLogSequence(), time.Now()
 			}
-			r.measureUsage(&report)
+			r.measureUsage(&report, current.ClusterVersion)
 			sent, sentKey, sendTime = report, key, time.Now()
 			if r.deliverReport(report, mustRegister) != nil {
 				sentKey = reportKey{}
@@ -246,14 +210,25 @@ func listUnsavedShards(current *topology.Topology, replicas []multiraft.ReplicaS
 	return shards
 }
 
-func (r *Reporter) measureUsage(report *nodeReport) {
+func (r *Reporter) isUsageDue(current *topology.Topology, sent nodeReport, age time.Duration) bool {
+	hasLoadChanged := current.ClusterVersion.Supports(base.FeatureLoadPlacement) && r.loads.differsFrom(sent.NodeUsage)
+	return hasLoadChanged && age >= loadReportInterval || age >= system.ScaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
+}
+
+func (r *Reporter) measureUsage(report *nodeReport, version base.ClusterVersion) {
 	engine := r.Engine.Load()
 	space := engine.GetDiskSpace()
 	report.DiskSpace = DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes}
 	report.SchedulerDelay = r.scheduler.sampleDelay(time.Now())
-	loads := r.loads.sampleLoads(report.Groups, time.Now())
+	if version.Supports(base.FeatureLoadPlacement) {
+		report.NodeUsage = r.loads.usage
+	}
 	for _, led := range report.Groups {
-		report.Usage = append(report.Usage, ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group), ShardLoad: loads[led.Group]})
+		usage := ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group), ShardLoad: r.loads.getShardLoad(led.Group)}
+		if !version.Supports(base.FeatureLoadPlacement) {
+			usage.ScannedKeysPerSecond = 0
+		}
+		report.Usage = append(report.Usage, usage)
 	}
 }
 

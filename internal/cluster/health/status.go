@@ -104,6 +104,9 @@ type NodeStatus struct {
 	StoredBytes   int64 `json:"stored_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
 	NodeHealth
+	placement.NodeUsage
+	// ShardLoad sums the shards that the node leads.
+	ShardLoad
 }
 
 // IsLeaving reports whether topology.Mode.IsLeaving holds for the node.
@@ -128,6 +131,8 @@ type ShardStatus struct {
 	TargetReplicas []base.NodeID `json:"target_replicas,omitempty"`
 	// LaggingReplicas lists the voters that are down, are catching up, or have no usable disk.
 	LaggingReplicas []base.NodeID `json:"lagging_replicas,omitempty"`
+	// HomeNodes is set while load has displaced the shard from them. The first is its leader.
+	HomeNodes []base.NodeID `json:"home_nodes,omitempty"`
 	ShardUsage
 }
 
@@ -155,7 +160,7 @@ func (m *Monitor) GetStatus() Status {
 			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
 			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: node.IsSlow, IsPartitioned: node.IsPartitioned,
 			IsCPUBound: node.IsCPUBound, SchedulerDelayMicros: observed.SchedulerDelays[node.ID].Microseconds(),
-			DiskFreeBytes: observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID],
+			DiskFreeBytes: observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID], NodeUsage: observed.NodeUsage[node.ID],
 		}
 		if !node.IsDown {
 			status.Nodes[index].State = StateUp
@@ -206,6 +211,7 @@ func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes
 		node.StoredBytes += shard.StoredBytes
 		if id == shard.Leader {
 			node.LeaderCount++
+			node.Add(shard.ShardLoad)
 		}
 		if slices.Contains(shard.LaggingReplicas, id) {
 			node.LaggingReplicaCount++
@@ -256,7 +262,7 @@ func (m *Monitor) ListShards() []ShardStatus {
 }
 
 func (o Observations) describeShard(current *topology.Topology, id base.ShardID) ShardStatus {
-	status := ShardStatus{ID: id, Leader: o.Leaderships[id].Node, Replicas: o.ListVoters(current, id), ShardUsage: o.ShardUsage[id]}
+	status := ShardStatus{ID: id, Leader: o.Leaderships[id].Node, Replicas: o.ListVoters(current, id), HomeNodes: current.GetShard(id).HomeNodes, ShardUsage: o.ShardUsage[id]}
 	if shard := current.GetShard(id); shard.IsMoving {
 		status.TargetReplicas = shard.ListNodes()
 	}

@@ -17,8 +17,10 @@ import (
 
 const (
 	planIntervalPerNode = 250 * time.Microsecond
-	// usagePlanInterval is how soon the planner reacts to a change of sizes alone.
+	// usagePlanInterval is how soon the planner reacts to a change of sizes or load alone.
 	usagePlanInterval = 5 * time.Second
+	// hotPlanInterval replaces it while a node is hot.
+	hotPlanInterval = time.Second
 	// displacementDuration is how long the disk of a displaced node is expected to return.
 	displacementDuration = time.Hour
 )
@@ -28,7 +30,8 @@ type Manager struct {
 	rebuildDelay time.Duration
 	// rebuildTimes holds, for each node that does not work, the elapsed time at which it counts as dead.
 	rebuildTimes map[base.NodeID]time.Duration
-	loads        loadDetector
+	cpuBound     cpuBoundDetector
+	loadBalancer placement.LoadBalancer
 }
 
 // NewManager returns a Manager that rebuilds the replicas of a node that has not worked for rebuildDelay.
@@ -65,8 +68,9 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 			conditions.FreeBytes[node] = 0
 		}
 	}
-	m.loads.updateFlags(editor, observed, elapsed)
+	m.cpuBound.updateFlags(editor, observed, elapsed)
 	placement.PlanMoves(editor, conditions)
+	m.loadBalancer.PlanMoves(editor, conditions, observed.GetLoad(), elapsed)
 	for _, node := range slices.Clone(editor.Nodes) {
 		if node.Mode.IsLeaving() && len(editor.ListNodeGroups(node.ID)) == 0 {
 			editor.RemoveNode(node.ID)
@@ -102,6 +106,9 @@ func (m *Manager) recordFailures(editor *topology.Editor, observed health.Observ
 // GetDeadline returns the time after elapsed at which PlanChanges is due even without a new input.
 func (m *Manager) GetDeadline(elapsed time.Duration) time.Duration {
 	deadline := elapsed + usagePlanInterval
+	if m.loadBalancer.HasHotNode() {
+		deadline = elapsed + hotPlanInterval
+	}
 	for _, rebuildTime := range m.rebuildTimes {
 		if rebuildTime > elapsed {
 			deadline = min(deadline, rebuildTime)

@@ -59,7 +59,7 @@ func StartMove(editor *topology.Editor, request MoveRequest, leader base.NodeID)
 		editor.MoveReplica(request.Shard, request.From, request.To)
 	}
 	editor.UpdateShard(request.Shard, func(shard *topology.Shard) {
-		shard.IsPinned = true
+		shard.IsPinned, shard.HomeNodes = true, nil
 		if leader == request.From {
 			shard.PreferredLeader = request.To
 		}

@@ -167,11 +167,11 @@ func applyRegistration(editor *topology.Editor, request registration, now time.T
 	return id
 }
 
-// unpinShards returns the shards that an operator moved to the balancer, when capacity is added.
+// unpinShards returns the shards that an operator or load has moved to the balancer, when capacity is added.
 func unpinShards(editor *topology.Editor) {
 	for id, shard := range editor.Shards {
-		if shard.IsPinned && !shard.IsMoving {
-			editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsPinned = false })
+		if (shard.IsPinned || shard.IsDisplaced()) && !shard.IsMoving {
+			editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsPinned, shard.HomeNodes = false, nil })
 		}
 	}
 }

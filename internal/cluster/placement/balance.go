@@ -10,6 +10,9 @@ import (
 // canBalance reports whether replacing from with to in shard evens their loads without
 // concentrating the shard in a zone.
 func (p *planner) canBalance(shard base.ShardID, from, to *nodeLoad) bool {
+	if p.editor.GetShard(shard).IsDisplaced() {
+		return false
+	}
 	weight := p.weights[shard]
 	return from.CanStore() && p.canAccept(shard, from, to) && from.getRatio(-weight) >= to.getRatio(weight) &&
 		p.countInZone(shard, to.zone, from) <= p.countInZone(shard, from.zone, from)

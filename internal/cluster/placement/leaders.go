@@ -54,12 +54,13 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base
 	for _, node := range editor.Nodes {
 		b.isCPUBound[node.ID] = node.IsCPUBound
 	}
-	// Some clients answer a redirect by asking every node for the slot map, and hang on a silent one.
-	b.isFrozen = slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool {
-		return node.IsDown && node.Mode == topology.ModeActive && !isDead(node.ID)
-	})
+	b.isFrozen = hasSilentNode(editor.Topology, isDead)
 	for id, shard := range editor.Shards {
-		b.ledSlots[shard.PreferredLeader] += b.computeWeight(id, shard.PreferredLeader)
+		leader := shard.PreferredLeader
+		if shard.IsDisplaced() {
+			leader = shard.HomeNodes[0]
+		}
+		b.ledSlots[leader] += b.computeWeight(id, leader)
 	}
 	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
@@ -78,13 +79,17 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base
 	}
 }
 
-// computeWeight returns the number of slots as which shard id counts on leader. A hot one counts as one and
-// a half nodes' shares, which is what its two followers lead each once they have taken its leader's other shards.
+// hasSilentNode reports whether leaderships must stay: some clients answer a redirect by asking every node for the
+// slot map, and hang on a silent one.
+func hasSilentNode(current *topology.Topology, isDead func(base.NodeID) bool) bool {
+	return slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+		return node.IsDown && node.Mode == topology.ModeActive && !isDead(node.ID)
+	})
+}
+
+// computeWeight returns the number of slots as which shard id counts on leader.
 func (b *leaderBalancer) computeWeight(id base.ShardID, leader base.NodeID) int {
 	weight := countSlots(id, b.editor.GetShardCount())
-	if b.editor.GetShard(id).IsHot {
-		weight = max(weight, base.SlotCount*3/2/len(b.editor.Nodes))
-	}
 	if b.isCPUBound[leader] {
 		weight *= 2
 	}
@@ -122,7 +127,10 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if from == 0 {
 		return true
 	}
-	return !b.isFrozen && b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= b.computeWeight(id, from)+b.computeWeight(id, to) &&
+	if b.isFrozen || shard.IsPinned || shard.IsDisplaced() {
+		return false
+	}
+	return b.canLead[from] && b.ledSlots[from]-b.ledSlots[to] >= b.computeWeight(id, from)+b.computeWeight(id, to) &&
 		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
 }
 

@@ -122,6 +122,9 @@ func newPlanner(editor *topology.Editor, conditions Conditions) *planner {
 		for _, replica := range shard.Replicas {
 			p.addTarget(id, p.nodes[replica.Node()])
 		}
+		if shard.IsDisplaced() {
+			p.countAtHome(id)
+		}
 		// A move that cannot progress does not count against the limits.
 		if newest := p.nodes[slices.Max(shard.Replicas).Node()]; shard.IsMoving && p.IsAvailable(id) && !newest.IsDown {
 			p.countMove(id, newest)

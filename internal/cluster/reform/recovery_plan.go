@@ -295,7 +295,7 @@ func (p RecoveryPlan) EditTopology(editor *topology.Editor) {
 		editor.UpdateShard(recovery.ID, func(shard *topology.Shard) {
 			shard.LastSerial++
 			shard.RecoveredReplica, shard.RecoveryTerm, shard.RecoverySource = base.NewReplicaID(shard.LastSerial, recovery.Node), recovery.Term, recovery.Source
-			shard.Replicas, shard.IsPinned = []base.ReplicaID{shard.RecoveredReplica}, false
+			shard.Replicas, shard.IsPinned, shard.HomeNodes = []base.ReplicaID{shard.RecoveredReplica}, false, nil
 			if shard.PreferredLeader != 0 {
 				shard.PreferredLeader = recovery.Node
 			}

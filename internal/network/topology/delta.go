@@ -229,8 +229,12 @@ func readNode(decoder *deltaDecoder, id base.NodeID) *Node {
 
 func appendShard(buffer []byte, shard *Shard) []byte {
 	isExtended := shard.Reinstated != 0 || shard.RecoveredReplica != 0
+	isDisplaced := shard.IsDisplaced()
 	buffer = base.AppendUvarints(buffer, shard.Version, uint64(shard.LastSerial), uint64(shard.InitialCount),
-		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended, &shard.IsHot))
+		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended, new(false), &isDisplaced))
+	if isDisplaced {
+		buffer = appendNodeIDs(buffer, shard.HomeNodes)
+	}
 	if isExtended {
 		buffer = base.AppendUvarints(buffer, uint64(shard.Reinstated), uint64(shard.RecoveredReplica), shard.RecoveryTerm)
 		buffer = base.AppendBytes(buffer, []byte(shard.RecoverySource))
@@ -252,8 +256,12 @@ func readShard(decoder *deltaDecoder) *Shard {
 		InitialLeader:   base.NodeID(decoder.ReadUvarint()),
 		PreferredLeader: base.NodeID(decoder.ReadUvarint()),
 	}
-	var isExtended bool
-	decoder.readFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended, &shard.IsHot)
+	// Release 0.2 sets isHot, which has no effect any more.
+	var isExtended, isHot, isDisplaced bool
+	decoder.readFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended, &isHot, &isDisplaced)
+	if isDisplaced {
+		shard.HomeNodes = readNodeIDs(decoder)
+	}
 	if isExtended {
 		shard.Reinstated, shard.RecoveredReplica = base.ReplicaID(decoder.ReadUvarint()), base.ReplicaID(decoder.ReadUvarint())
 		shard.RecoveryTerm, shard.RecoverySource = decoder.ReadUvarint(), string(decoder.ReadBytes())

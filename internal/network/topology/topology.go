@@ -104,8 +104,9 @@ type Shard struct {
 	IsMoving bool
 	// IsPinned exempts a shard that an operator moved from balancing.
 	IsPinned bool
-	// IsHot marks a shard that takes so many requests that its leader should lead no other.
-	IsHot bool
+	// HomeNodes lists the nodes that had the shard before load displaced it, the leader first. It is nil
+	// for a shard that is not displaced.
+	HomeNodes []base.NodeID
 	// IsFenced makes every node refuse the shard's commands. A restore sets it for a shard that has no
 	// majority, and so cannot log a fence.
 	IsFenced bool
@@ -167,6 +168,9 @@ func (s *Shard) FindReplica(node base.NodeID) base.ReplicaID {
 func (s *Shard) IsArriving(replica base.ReplicaID) bool {
 	return s.IsMoving && replica.Serial() == s.LastSerial && s.LastSerial > s.InitialCount
 }
+
+// IsDisplaced reports whether load has moved the shard's leadership or a replica away from HomeNodes.
+func (s *Shard) IsDisplaced() bool { return len(s.HomeNodes) > 0 }
 
 // HasTarget reports whether node is in the target voter set.
 func (s *Shard) HasTarget(node base.NodeID) bool {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 const (
@@ -55,20 +57,14 @@ func (p *poller) sampleCPUUsage(ctx context.Context) {
 	ticker := time.NewTicker(cpuSampleInterval)
 	defer ticker.Stop()
 	for {
-		startTime, startCPUTime := time.Now(), readCPUTime()
+		startTime, startCPUTime := time.Now(), base.GetProcessCPUTime()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
-		p.isBusy.Store((readCPUTime() - startCPUTime).Seconds() >= minBusyCores*time.Since(startTime).Seconds())
+		p.isBusy.Store((base.GetProcessCPUTime() - startCPUTime).Seconds() >= minBusyCores*time.Since(startTime).Seconds())
 	}
-}
-
-func readCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // PrioritizeBarrierLane makes a busy process handle the messages of LaneBarrier ahead of its

@@ -12,7 +12,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
-	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // redirectDuration is how long a stopping node keeps redirecting its clients. Some clients reload
@@ -59,9 +58,9 @@ func (n *Node) reportClientState() {
 	n.AddStatusSection("writes", func(context.Context, *cluster.Coordinator) (json.RawMessage, error) {
 		return json.Marshal(n.Frontend.GetWritePause())
 	})
-	var meter kv.LoadMeter
-	n.Member.SetLoadSource(func(group base.GroupID) (load health.ShardLoad) {
-		load.ReadsPerSecond, load.WritesPerSecond = meter.MeasureLoad(n.Store, group)
-		return load
-	})
+	source := health.LoadSource{GetRequestCounts: func(group base.GroupID) (int64, int64, int64) { return n.Store.GetRequestCounts(group) }}
+	if n.Environment.OwnsProcess {
+		source.GetCPUTime = base.GetProcessCPUTime
+	}
+	n.Member.SetLoadSource(source)
 }

@@ -141,7 +141,10 @@ func (s *shard) visitValues(reader storage.Reader, selection RecordRange, visit 
 	if err != nil {
 		return nil, err
 	}
+	var keyCount int64
+	defer func() { s.scannedKeyCount.Add(keyCount) }()
 	return ScanRecords(reader, selection, func(key, data []byte) (bool, error) {
+		keyCount++
 		value, err := record.DecodeValue(data)
 		return err == nil && visit(key, value, value.IsExpired(header.ClockMillis)), err
 	})

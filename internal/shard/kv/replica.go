@@ -26,8 +26,8 @@ type Store interface {
 type Replica struct {
 	*Machine
 	store Store
-	// readCount counts the reads that this replica has served.
-	readCount atomic.Int64
+	// readCount counts the reads that this replica has served, and scannedKeyCount the keys that their scans have visited.
+	readCount, scannedKeyCount atomic.Int64
 }
 
 // NewReplica returns the replica whose machine is applied to store.

@@ -12,8 +12,6 @@ import (
 // The busiest node sets the p99 of a whole cluster, so it should lead less (journal/leaders-by-load.md).
 // Rates count reads and written keys a second.
 const (
-	// A shard is hot if it takes as many requests as a whole typical node, and at least minHotRate.
-	minHotRate = 4000
 	// A node is CPU-bound if its goroutines wait health.CPUBoundRatio times as long as on the median node, and at
 	// least minCPUBoundDelay. That needs minLoadedNodeCount nodes with at least minLoadedRate.
 	minCPUBoundDelay   = 200 * time.Microsecond
@@ -28,64 +26,35 @@ const (
 	flagClearDelay = 10 * time.Minute
 )
 
-// flagTimers holds, for each flag that the measurements contradict, the elapsed time at which it changes.
-type flagTimers[Key comparable] struct{ current, previous map[Key]time.Duration }
-
-// startPass forgets the timers that no call of computeFlag has renewed.
-func (t *flagTimers[Key]) startPass() { t.previous, t.current = t.current, map[Key]time.Duration{} }
+// cpuBoundDetector maintains Node.IsCPUBound. It finds a machine that is slow or shared, which its CPU use does not show.
+// It holds, for each flag that the measurements contradict, the elapsed time at which it changes.
+type cpuBoundDetector struct{ current, previous map[base.NodeID]time.Duration }
 
 // computeFlag returns the next value of a flag whose measurement is ratio times its threshold.
-func (t *flagTimers[Key]) computeFlag(key Key, isSet bool, ratio float64, elapsed time.Duration) bool {
+func (d *cpuBoundDetector) computeFlag(node base.NodeID, isSet bool, ratio float64, elapsed time.Duration) bool {
 	delay, isContradicted := flagSetDelay, ratio >= 1
 	if isSet {
 		delay, isContradicted = flagClearDelay, ratio < 0.5
 	}
-	changeTime, isPending := t.previous[key]
+	changeTime, isPending := d.previous[node]
 	switch {
 	case !isContradicted:
 	case !isPending:
-		t.current[key] = elapsed + delay
+		d.current[node] = elapsed + delay
 	case elapsed < changeTime:
-		t.current[key] = changeTime
+		d.current[node] = changeTime
 	default:
 		return !isSet
 	}
 	return isSet
 }
 
-// loadDetector maintains Shard.IsHot and Node.IsCPUBound.
-type loadDetector struct {
-	shards flagTimers[base.GroupID]
-	nodes  flagTimers[base.NodeID]
-}
-
-func (d *loadDetector) updateFlags(editor *topology.Editor, observed health.Observations, elapsed time.Duration) {
-	d.shards.startPass()
-	d.nodes.startPass()
-	if shardCount := editor.GetShardCount(); shardCount > 0 && len(observed.ShardUsage) > shardCount {
-		d.updateShards(editor, observed.ShardUsage, elapsed)
-		d.updateNodes(editor, observed, elapsed)
+func (d *cpuBoundDetector) updateFlags(editor *topology.Editor, observed health.Observations, elapsed time.Duration) {
+	// This forgets the timers that no call of computeFlag has renewed.
+	d.previous, d.current = d.current, map[base.NodeID]time.Duration{}
+	if len(observed.ShardUsage) <= editor.GetShardCount() {
+		return
 	}
-}
-
-func (d *loadDetector) updateShards(editor *topology.Editor, usage []health.ShardUsage, elapsed time.Duration) {
-	var slotRates []float64
-	for id := range editor.Shards {
-		start, end := base.GetSlotRange(id, editor.GetShardCount())
-		slotRates = append(slotRates, float64(usage[id].SumRates())/float64(end-start))
-	}
-	slices.Sort(slotRates)
-	// With fewer than two shards a node, any shard would reach a node's rate.
-	nodeCount := min(float64(len(editor.Nodes)), float64(len(slotRates))/2)
-	threshold := max(slotRates[len(slotRates)/2]*base.SlotCount/nodeCount, minHotRate)
-	for id, shard := range editor.Shards {
-		if isHot := d.shards.computeFlag(editor.GetGroupID(id), shard.IsHot, float64(usage[id].SumRates())/threshold, elapsed); isHot != shard.IsHot {
-			editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsHot = isHot })
-		}
-	}
-}
-
-func (d *loadDetector) updateNodes(editor *topology.Editor, observed health.Observations, elapsed time.Duration) {
 	rates := map[base.NodeID]int64{}
 	for id := range editor.Shards {
 		rates[observed.Leaderships[id].Node] += observed.ShardUsage[id].SumRates()
@@ -113,7 +82,7 @@ func (d *loadDetector) updateNodes(editor *topology.Editor, observed health.Obse
 		if isComparable && rates[node.ID] >= minLoadedRate && isCandidate(node) {
 			ratio = float64(observed.SchedulerDelays[node.ID]) / max(health.CPUBoundRatio*float64(delays[len(delays)/2]), float64(minCPUBoundDelay))
 		}
-		isCPUBound := d.nodes.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed) && (node.IsCPUBound || freeCount > 0)
+		isCPUBound := d.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed) && (node.IsCPUBound || freeCount > 0)
 		if isCPUBound == node.IsCPUBound {
 			continue
 		}

@@ -52,7 +52,7 @@ list_searches() {
 }
 
 models=("$@")
-[[ $# -gt 0 ]] || models=(escrow double_read commit visibility read_progress expiry)
+[[ $# -gt 0 ]] || models=(escrow double_read commit visibility straggler read_progress expiry)
 searches=$(list_searches "${models[@]}")
 exit_status=0
 # The exhaustive searches take longest, so they start first.

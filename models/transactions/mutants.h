@@ -5,6 +5,9 @@
 #ifndef BUG_ACK_WITHOUT_VOTE
 #define BUG_ACK_WITHOUT_VOTE 0
 #endif
+#ifndef BUG_ASK_ONLY_LEADER
+#define BUG_ASK_ONLY_LEADER 0
+#endif
 #ifndef BUG_BREAK_GUARD
 #define BUG_BREAK_GUARD 0
 #endif
@@ -68,6 +71,9 @@
 #ifndef BUG_FENCE_NOT_STORED
 #define BUG_FENCE_NOT_STORED 0
 #endif
+#ifndef BUG_FOLLOWER_IGNORES_LOG
+#define BUG_FOLLOWER_IGNORES_LOG 0
+#endif
 #ifndef BUG_FORWARD_AFTER_REFUSAL
 #define BUG_FORWARD_AFTER_REFUSAL 0
 #endif
@@ -95,6 +101,12 @@
 #ifndef BUG_GRANT_WHEN_DUE
 #define BUG_GRANT_WHEN_DUE 0
 #endif
+#ifndef BUG_GUESS_NEW
+#define BUG_GUESS_NEW 0
+#endif
+#ifndef BUG_GUESS_OLD
+#define BUG_GUESS_OLD 0
+#endif
 #ifndef BUG_HOLD_DELAYS_EARLIER
 #define BUG_HOLD_DELAYS_EARLIER 0
 #endif
@@ -112,6 +124,9 @@
 #endif
 #ifndef BUG_IN_FLIGHT_ABORTS
 #define BUG_IN_FLIGHT_ABORTS 0
+#endif
+#ifndef BUG_KEEP_FOLLOWER_ANSWERS
+#define BUG_KEEP_FOLLOWER_ANSWERS 0
 #endif
 #ifndef BUG_LINEAR_HOME_UNDECIDED
 #define BUG_LINEAR_HOME_UNDECIDED 0
@@ -148,6 +163,9 @@
 #endif
 #ifndef BUG_OLD_TERM_ABORTS
 #define BUG_OLD_TERM_ABORTS 0
+#endif
+#ifndef BUG_ONE_FOLLOWER
+#define BUG_ONE_FOLLOWER 0
 #endif
 #ifndef BUG_ONE_ROUND
 #define BUG_ONE_ROUND 0
@@ -227,6 +245,9 @@
 #ifndef BUG_VOTE_BEFORE_APPLY
 #define BUG_VOTE_BEFORE_APPLY 0
 #endif
+#ifndef BUG_WITHDRAW_AFTER_WRITE
+#define BUG_WITHDRAW_AFTER_WRITE 0
+#endif
 #ifndef BUG_WRITE_UNDER_INTENT
 #define BUG_WRITE_UNDER_INTENT 0
 #endif
@@ -259,9 +280,6 @@
 #endif
 #ifndef TWO_SHARDS
 #define TWO_SHARDS 0
-#endif
-#ifndef BUG_WITHDRAW_AFTER_WRITE
-#define BUG_WITHDRAW_AFTER_WRITE 0
 #endif
 #ifndef WITH_PLAIN_GET
 #define WITH_PLAIN_GET 0

@@ -10,6 +10,9 @@ const (
 	// total in manifests and the state PARTIAL.
 	FeatureTransactionChecksum Feature = 4
 
+	// FeatureFollowerQueries is the answer to a read's probe by followers, or by the transaction coordinator alone.
+	FeatureFollowerQueries Feature = 4
+
 	// FeatureWatchOwners is the user in a watch, and the EXEC that is checked against that user's watches.
 	FeatureWatchOwners Feature = 4
 

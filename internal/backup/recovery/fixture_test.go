@@ -263,3 +263,7 @@ func (c *testCluster) decideAttempts(home base.GroupID, ids [][]byte) {
 	node := c.nodes[home.Shard()-1]
 	node.runInput(func() { node.core.DecideAttempts(home, ids) })
 }
+
+func (*testNode) ReadLogTail(base.GroupID, uint64) (multiraft.LogTail, bool) {
+	return multiraft.LogTail{}, false
+}

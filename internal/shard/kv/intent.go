@@ -22,8 +22,9 @@ type intent struct {
 	resolveIndex uint64
 	// barrierVersion is the result of Machine.GetBarrierVersion at the grant, or 0.
 	barrierVersion int64
-	probeState     probeState
-	holders        []holder
+	// wasProbed means that a read has asked for its outcome.
+	wasProbed bool
+	holders   []holder
 	// These arrays back a small intent with one key.
 	firstHolder [1]holder
 	inlineData  [72]byte

@@ -117,10 +117,6 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 	return true
 }
 
-// maxFailedProbeDuration bounds the time that stalled intents cost one submission. Beyond it, a read
-// that needs a probe fails without one.
-const maxFailedProbeDuration = 500 * time.Millisecond
-
 func (s *Service) takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {
 	source, selection := &batch.source, Selection{Operations: request.Operations, Term: term}
 	resolver := intentResolver{local: local}
@@ -128,13 +124,8 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 	return local.View(&source.view, &selection, func(view *View) error {
 		*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: budget}
 		if len(view.Undecided) > 0 && !source.hasOneReply(request.Operations) {
-			if batch.failedProbeDuration >= maxFailedProbeDuration {
-				return ErrUndecided
-			}
 			s.flushSubmission(batch)
-			startTime := time.Now()
 			if err := resolver.resolveIntents(view, &selection); err != nil {
-				batch.failedProbeDuration += time.Since(startTime)
 				return err
 			}
 		}

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -121,11 +120,9 @@ type Pending struct {
 	// IsSettled is set for a vote that is no intent. Its ID needs Replica.LoadID.
 	IsSettled bool
 	IsWaiting bool
-	number    uint32
-}
-
-func (i *intent) describe() Pending {
-	return Pending{Key: i.key, ID: bytes.Clone(i.id), Sequence: i.sequence}
+	// IsOutsideCuts is set for an intent that this leader has granted since the last barrier.
+	IsOutsideCuts bool
+	number        uint32
 }
 
 // LoadID sets the ID of a settled vote from its record. It fails if the vote is not in the applied state.
@@ -153,7 +150,7 @@ func (r *Replica) ListPending(selection PendingSelection) (list []Pending, total
 		if stored.intent == nil && stored.index <= selection.MaxSettledIndex {
 			list = append(list, Pending{Key: stored.key, Sequence: stored.sequence, IsSettled: true, number: stored.number})
 		} else if stored.intent != nil && (stored.index <= selection.MaxIndex || stored.intent.term < selection.Term) {
-			list = append(list, stored.intent.describe())
+			list = append(list, r.describeIntent(stored.intent, selection.Term))
 		}
 	}
 	for _, queued := range r.waiters.bySequence {

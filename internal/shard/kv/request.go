@@ -55,8 +55,6 @@ type submission struct {
 	prefetch      storage.Prefetch
 	// expiryErr keeps the later reads of due keys from repeating a proposal that has failed.
 	expiryErr error
-	// failedProbeDuration is the time that the reads have waited for probes that failed.
-	failedProbeDuration time.Duration
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -95,7 +93,6 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 	}
 	s.flushSubmission(batch)
 	batch.source, batch.expiryErr = viewSource{keyBuffer: batch.source.keyBuffer}, nil
-	batch.failedProbeDuration = 0
 	submissionPool.Put(batch)
 	return count, readBytes
 }

@@ -72,8 +72,6 @@ type Service struct {
 	waitingRequests
 	readHoldCount    atomic.Int32
 	watchMemoryBytes atomic.Int64
-	probeFailureTime atomic.Pointer[time.Time]
-	probeSweepTime   atomic.Pointer[time.Time]
 
 	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.

@@ -40,6 +40,8 @@ type View struct {
 	// Undecided lists the intents on the keys that have no known outcome, and for which needsProbe
 	// holds. The view is current only if a probe finds them all undecided after it was opened.
 	Undecided []Pending
+	// unprobedCount counts those of Undecided that no read has probed.
+	unprobedCount int
 
 	startSlot base.Slot
 	// patches is indexed by record key.
@@ -153,7 +155,7 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Sele
 		switch {
 		case !held.effect.IsWrite():
 			if needsProbe && !attempt.StopsClock(true) {
-				added.guards = append(added.guards, granted.describe())
+				added.guards = append(added.guards, r.describeIntent(granted, selection.Term))
 			}
 		case outcome == record.OutcomeCommitted:
 			// Only increments share a key. Their sum can exceed int64, but not after adding the value.
@@ -163,7 +165,10 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Sele
 				added.effect.Value.Data = bytes.Clone(added.effect.Value.Data)
 			}
 		case needsProbe:
-			v.Undecided = append(v.Undecided, granted.describe())
+			v.Undecided = append(v.Undecided, r.describeIntent(granted, selection.Term))
+			if !granted.wasProbed {
+				v.unprobedCount++
+			}
 		}
 	}
 	if v.patches == nil {

@@ -20,7 +20,7 @@ const (
 	// its timeout is slotHoldFactor times the duration of the read's earlier probes.
 	slotHoldTimeout, maxSlotHoldTimeout = 60 * time.Millisecond, 600 * time.Millisecond
 	slotHoldFactor                      = 4
-	// A read that meets over maxEagerProbeCount intents first waits up to outcomeWaitTimeout for their outcomes.
+	// A read that meets over maxEagerProbeCount new intents first waits up to outcomeWaitTimeout for their outcomes.
 	maxEagerProbeCount                      = 16
 	outcomeWaitTimeout, outcomePollInterval = 10 * time.Millisecond, 500 * time.Microsecond
 )
@@ -35,8 +35,43 @@ func (m *Machine) needsProbe(selection *Selection, keyLock *lock, granted *inten
 	case selection.hasSeveralKeys() || granted.index <= keyLock.lastCommitIndex:
 		return true // The read may show a later write that depends on the commit.
 	default:
-		return m.GetBarrierVersion != nil && granted.barrierVersion != m.GetBarrierVersion() // A cut may have it.
+		return m.hasBarrierSince(granted) // A cut may have it.
 	}
+}
+
+func (m *Machine) hasBarrierSince(granted *intent) bool {
+	return m.GetBarrierVersion != nil && granted.barrierVersion != m.GetBarrierVersion()
+}
+
+// describeIntent returns granted as the leader of term sees it.
+func (m *Machine) describeIntent(granted *intent, term uint64) Pending {
+	return Pending{Key: granted.key, ID: bytes.Clone(granted.id), Sequence: granted.sequence, IsOutsideCuts: granted.term == term && !m.hasBarrierSince(granted)}
+}
+
+// MayHaveVoted reports whether the shard can have a vote on key once it has applied commands, which must
+// include all that follow the applied state.
+func (r *Replica) MayHaveVoted(key AttemptKey, commands [][]byte) bool {
+	if slices.ContainsFunc(commands, func(encoded []byte) bool { return mayVoteOn(encoded, key) }) {
+		return true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.votes.find(key) != nil || r.waiters.find(key) != nil
+}
+
+// mayVoteOn is false only for a valid command that has no action of the attempt key.
+func mayVoteOn(encoded []byte, key AttemptKey) bool {
+	var decoded command
+	if decoded.decode(encoded) != nil || decoded.kind == commandRedo {
+		return true
+	}
+	for decoder := base.NewDecoder(decoded.actions); decoder.Len() > 0; {
+		decoded.readAction(&decoder)
+		if decoder.Err() != nil || decoded.action.Key == key {
+			return true
+		}
+	}
+	return false
 }
 
 // hasOneReply reports whether operations are a GET whose reply does not depend on the outcome of its
@@ -84,12 +119,12 @@ type intentResolver struct {
 
 // resolveIntents returns nil if all of view.Undecided are undecided, and errOutdatedView if the read needs a new view.
 func (r *intentResolver) resolveIntents(view *View, selection *Selection) error {
-	isFirstView, hasManyIntents := r.startTime.IsZero(), len(view.Undecided) > maxEagerProbeCount
+	isFirstView, hasManyIntents := r.startTime.IsZero(), view.unprobedCount > maxEagerProbeCount
 	if isFirstView {
 		r.startTime = time.Now()
 	}
 	elapsed := time.Since(r.startTime)
-	if elapsed >= visibleReadTimeout || r.local.hasStalledIntent(view.Undecided) {
+	if elapsed >= visibleReadTimeout {
 		return ErrUndecided
 	}
 	if !selection.IsListing && (!isFirstView || hasManyIntents) {
@@ -100,6 +135,40 @@ func (r *intentResolver) resolveIntents(view *View, selection *Selection) error 
 		}
 	}
 	return r.local.probeIntents(view.Undecided)
+}
+
+// probeIntents returns nil if all of intents are undecided, and errOutdatedView if outcomes have been stored instead.
+func (s *shard) probeIntents(intents []Pending) error {
+	done := make(chan error, 1)
+	s.service.getTransactionHandler().Probe(s.group, intents, func(hasCommit bool, err error) {
+		if err == nil && hasCommit {
+			err = errOutdatedView
+		}
+		done <- err
+	})
+	s.markProbed(intents)
+	ticker := time.NewTicker(outcomeWaitTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-ticker.C:
+		}
+		if !slices.ContainsFunc(intents, s.IsUndecided) {
+			return errOutdatedView
+		}
+	}
+}
+
+func (r *Replica) markProbed(intents []Pending) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range intents {
+		if undecided := r.votes.findUndecidedLocked(intents[index].Key); undecided != nil {
+			undecided.wasProbed = true
+		}
+	}
 }
 
 // IsUndecided reports whether pending is still an intent without a known outcome.

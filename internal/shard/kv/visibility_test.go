@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -49,6 +50,22 @@ func TestReadProbesAnIntentThatACutMayHave(t *testing.T) {
 	h.expect(ErrUndecided.Error(), newGet("a"))
 	if count, err := h.CountKeys(t.Context(), 1); count != 0 || err != nil {
 		t.Errorf("key count = %d, %v, expected 0 without a probe", count, err)
+	}
+}
+
+func TestIntentIsOutsideCutsUntilABarrier(t *testing.T) {
+	h, isOutsideCuts := newTestHost(t), false
+	h.SetTransactionHandler(probeFunc(func(intents []Pending) (bool, error) {
+		isOutsideCuts = intents[0].IsOutsideCuts
+		return false, nil
+	}))
+	h.mustExecute(encodeTestAction(1, ActionPrepare, "SET {a}1 1"))
+	for _, isHolding := range []bool{false, true} {
+		h.isHolding.Store(isHolding)
+		h.expect("[nil nil]", newMultiKey(CodeMultiGet, "{a}1 {a}2"))
+		if isOutsideCuts == isHolding {
+			t.Errorf("IsOutsideCuts = %t with isHolding = %t, expected the opposite", isOutsideCuts, isHolding)
+		}
 	}
 }
 
@@ -126,5 +143,26 @@ func TestPlainWritePassesAReadHoldUnlessTheReadIsStarving(t *testing.T) {
 		h.expect(ErrConflict.Error(), newIncrement("a", 1))
 		session.Close()
 		h.expect("2", newIncrement("a", 1))
+	})
+}
+
+func TestStalledIntentFailsNoOtherReadOfItsPipeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, probeErrors := newTestHost(t), []error{ErrUndecided, nil}
+		h.SetTransactionHandler(probeFunc(func([]Pending) (hasCommit bool, err error) {
+			err, probeErrors = probeErrors[0], probeErrors[1:]
+			return false, err
+		}))
+		h.mustExecute(encodeTestAction(1, ActionPrepare, "SET {a}1 1"))
+		h.mustExecute(encodeTestAction(2, ActionPrepare, "SET {b}1 1"))
+		newRead := func(keys string) *Request {
+			return &Request{Group: testGroup, Operations: []Operation{newMultiKey(CodeMultiGet, keys)}, Done: multiraft.CompleterFunc(func() {})}
+		}
+		stalled, healthy := newRead("{a}1 {a}2"), newRead("{b}1 {b}2")
+		h.Submit(stalled, healthy)
+		synctest.Wait()
+		if stalled.Err == nil || healthy.Err != nil {
+			t.Errorf("errors = %v and %v, expected one for the first read only", stalled.Err, healthy.Err)
+		}
 	})
 }

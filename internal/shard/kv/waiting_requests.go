@@ -29,6 +29,7 @@ var (
 type TransactionHandler interface {
 	HandleEvents(group base.GroupID, events Events)
 	// Probe asks for the outcomes of intents of group, and stores those that exist in the Replica.
+	// It bounds the wait of a read, and then gives ErrUndecided.
 	Probe(group base.GroupID, intents []Pending, done func(hasCommit bool, err error))
 }
 

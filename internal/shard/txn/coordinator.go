@@ -38,6 +38,7 @@ type coordinator struct {
 	nextPruneTime time.Duration
 	// slowVoteTickCounts has the longest time to a grant in this second and in the previous one.
 	slowVoteTickCounts [2]int32
+	followerAnswers    followerAnswers
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
 	// undecidedSlots is rebuilt by each tick. See addUndecidedSlots.
@@ -49,7 +50,7 @@ type coordinator struct {
 
 func newCoordinator(n *network) *coordinator {
 	return &coordinator{
-		network: n, jobsByID: map[uint64]*Transaction{}, undecidedSlots: map[base.Slot]bool{},
+		network: n, followerAnswers: followerAnswers{}, jobsByID: map[uint64]*Transaction{}, undecidedSlots: map[base.Slot]bool{},
 		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{},
 	}
 }

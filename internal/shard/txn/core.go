@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -43,6 +44,8 @@ type Environment interface {
 	ListReplicaNodes(group base.GroupID) []base.NodeID
 	// GetReplica returns the local replica of group, or nil.
 	GetReplica(group base.GroupID) *kv.Replica
+	// ReadLogTail is that of multiraft.Core.
+	ReadLogTail(group base.GroupID, appliedIndex uint64) (tail multiraft.LogTail, isValid bool)
 	// ListServingReplicas returns the shards that this node serves, in ascending order.
 	ListServingReplicas() []*kv.Replica
 
@@ -82,7 +85,7 @@ func (c *Core) BeginRead(read *Read) {
 // Probe is that of kv.TransactionHandler.
 func (c *Core) Probe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) {
 	c.prober.updateTime()
-	c.prober.startProbe(group, intents, done)
+	c.prober.startPlainProbe(group, intents, done)
 }
 
 // HandleEvents is that of kv.TransactionHandler.

@@ -106,6 +106,10 @@ func (e *nodeEnvironment) GetReplica(group base.GroupID) *kv.Replica {
 	return e.Store.GetReplica(group)
 }
 
+func (e *nodeEnvironment) ReadLogTail(group base.GroupID, appliedIndex uint64) (multiraft.LogTail, bool) {
+	return e.Host.ReadLogTail(group, appliedIndex)
+}
+
 func (e *nodeEnvironment) ListServingReplicas() []*kv.Replica { return e.Store.ListServingReplicas() }
 
 // proposal passes its outcome to the Core.

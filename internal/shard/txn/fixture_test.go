@@ -299,3 +299,7 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 		n.nodes[to-1].core.Flush()
 	})
 }
+
+func (*testNode) ReadLogTail(base.GroupID, uint64) (multiraft.LogTail, bool) {
+	return multiraft.LogTail{}, false
+}

@@ -122,6 +122,14 @@ const (
 	knownFlags = 1<<iota - 1
 )
 
+// These flags need base.FeatureFollowerQueries. They use the bits of flags that their messages never have.
+const (
+	// flagFollowers marks a messageQuery that followers answer too, and the messageQueryResult of a follower.
+	flagFollowers = flagRelayed
+	// flagOutsideCuts is kv.Pending.IsOutsideCuts in a messageInquire.
+	flagOutsideCuts = flagUnchanged
+)
+
 // refusal says why a request has no result.
 type refusal uint8
 

@@ -126,6 +126,9 @@ func (o *orphanSearch) continueSearch(group base.GroupID) (isFinished bool) {
 func (n *network) sendInquiry(group base.GroupID, pending *kv.Pending, probeFields inquiry, isBroadcast bool) {
 	probeFields.node, probeFields.vote = n.node, grant{group, pending.Sequence}
 	sent := message{kind: messageInquire, group: findGroup(group, pending.Key.Slot, n.GetShardCount()), key: pending.Key, id: pending.ID, inquiry: probeFields}
+	if pending.IsOutsideCuts && n.getClusterVersion().Supports(base.FeatureFollowerQueries) {
+		sent.flags = flagOutsideCuts
+	}
 	switch {
 	case isBroadcast:
 		n.broadcast(&sent)

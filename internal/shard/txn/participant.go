@@ -139,11 +139,14 @@ func (p *participant) releaseVote(group base.GroupID, key kv.AttemptKey, delay t
 // handleQuery reports a vote, or after a quorum check that there is none. It logs nothing, so no
 // barrier delays it.
 func (p *participant) handleQuery(from base.NodeID, received *message) {
+	reply := message{kind: messageQueryResult, group: received.group, key: received.key, id: received.id, inquiry: received.inquiry}
 	replica, term := p.getServingReplica(received.group)
 	if replica == nil {
+		if received.flags&flagFollowers != 0 {
+			p.answerQueryAsFollower(from, &reply)
+		}
 		return
 	}
-	reply := message{kind: messageQueryResult, group: received.group, key: received.key, id: received.id, inquiry: received.inquiry}
 	if result, hasVoted := replica.FindVote(received.key); hasVoted {
 		reply.result = result
 		p.send(from, &reply)

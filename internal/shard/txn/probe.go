@@ -2,6 +2,7 @@ package txn
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -9,10 +10,17 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
+// The timeouts of a probe count ticks, which a node that is itself stalled does not run.
 const (
-	// probeTimeout is how long a read waits for the shards of a pending transaction.
-	probeTimeout       = 400 * time.Millisecond
-	probeResendTimeout = 50 * time.Millisecond
+	// A plain read is refused at tick minProbeTickCount, which is within 100 ms. On a slow network or a busy
+	// shard it waits for probeRoundTripCount times the duration of its shard's quorum check.
+	minProbeTickCount, probeRoundTripCount = 4, 8
+	// maxProbeTickCount bounds that wait, and is the timeout of a read-only transaction.
+	maxProbeTickCount = 20
+	// A probe is repeated at tick probeResendTickCount, and then every probeResendInterval.
+	probeResendTickCount, probeResendInterval = 2, 50 * time.Millisecond
+	// probeSweepInterval is the least time between two runs of probeAllIntents.
+	probeSweepInterval = 500 * time.Millisecond
 )
 
 // prober asks the homes of intents for their outcomes on behalf of reads.
@@ -20,32 +28,62 @@ type prober struct {
 	*network
 	participant *participant
 	probes      map[uint64]*probe
+	// stalled has the intents whose probe has timed out, until any answer, with the time of the next inquiry.
+	// A plain read blocks its connection, so it does not wait for them.
+	stalled                      map[intentKey]time.Duration
+	nextSweepTime, nextPruneTime time.Duration
+}
+
+type intentKey struct {
+	group base.GroupID
+	key   kv.AttemptKey
 }
 
 type probe struct {
-	group                base.GroupID
-	intents              []kv.Pending
-	isAnswered           []bool
-	missingCount         int
-	hasCommit            bool
-	resendTime, deadline time.Duration
-	done                 func(hasCommit bool, err error)
+	group                  base.GroupID
+	intents                []kv.Pending
+	isAnswered             []bool
+	missingCount           int
+	hasCommit, isPlainRead bool
+	tickCount, tickLimit   int
+	resendTime             time.Duration
+	done                   func(hasCommit bool, err error)
+}
+
+// startPlainProbe is startProbe with the timeout of a plain read.
+func (p *prober) startPlainProbe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) {
+	hasStalledIntent := false
+	for index := range intents {
+		key := intentKey{group, intents[index].Key}
+		resendTime, isStalled := p.stalled[key]
+		hasStalledIntent = hasStalledIntent || isStalled
+		if isStalled && p.now >= resendTime {
+			p.stalled[key] = p.now + probeResendInterval
+			p.sendInquiry(group, &intents[index], inquiry{probeNumber: p.allocateSequence()}, true)
+		}
+	}
+	if hasStalledIntent {
+		done(false, kv.ErrUndecided)
+		return
+	}
+	started := p.startProbe(group, intents, done)
+	started.isPlainRead = true
 }
 
 // startProbe calls done once each of intents, of which there is at least one, has its outcome in the
 // replica of group, or was undecided at some time after this call.
-func (p *prober) startProbe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) {
+func (p *prober) startProbe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) *probe {
 	probeCounter.Add(float64(len(intents)))
 	number := p.allocateSequence()
 	p.probes[number] = &probe{
-		group: group, intents: intents, isAnswered: make([]bool, len(intents)), missingCount: len(intents), deadline: p.now + probeTimeout, done: done,
+		group: group, intents: intents, isAnswered: make([]bool, len(intents)), missingCount: len(intents), tickLimit: maxProbeTickCount, done: done,
 	}
 	p.sendProbe(number, false)
+	return p.probes[number]
 }
 
 func (p *prober) sendProbe(number uint64, isBroadcast bool) {
 	running := p.probes[number]
-	running.resendTime = p.now + probeResendTimeout
 	for index := range running.intents {
 		if !running.isAnswered[index] {
 			p.sendInquiry(running.group, &running.intents[index], inquiry{probeNumber: number, probeIndex: uint64(index)}, isBroadcast)
@@ -55,6 +93,7 @@ func (p *prober) sendProbe(number uint64, isBroadcast bool) {
 
 // handleAnswer handles the answer to any inquiry.
 func (p *prober) handleAnswer(received *message) {
+	delete(p.stalled, intentKey{received.group, received.key})
 	isCommitted := received.flags&flagCommitted != 0
 	if isCommitted || received.flags&flagAborted != 0 {
 		p.participant.storeOutcome(received.group, received.key, received.id, isCommitted)
@@ -80,14 +119,63 @@ func (p *prober) handleAnswer(received *message) {
 
 func (p *prober) tick() (isActive bool) {
 	for _, number := range slices.Sorted(maps.Keys(p.probes)) {
-		if running := p.probes[number]; p.now >= running.deadline {
-			delete(p.probes, number)
-			running.done(false, kv.ErrUndecided)
-		} else if p.now >= running.resendTime {
-			p.sendProbe(number, true)
-		}
+		p.tickProbe(number)
+	}
+	if len(p.stalled) > 0 && p.now >= p.nextPruneTime {
+		p.nextPruneTime = p.now + time.Second
+		maps.DeleteFunc(p.stalled, func(stalled intentKey, _ time.Duration) bool {
+			replica, _ := p.getServingReplica(stalled.group)
+			return replica == nil || !replica.IsUndecided(kv.Pending{Key: stalled.key})
+		})
 	}
 	return len(p.probes) > 0
+}
+
+func (p *prober) tickProbe(number uint64) {
+	running := p.probes[number]
+	running.tickCount++
+	switch {
+	case running.tickCount >= running.tickLimit:
+		delete(p.probes, number)
+		for index := range running.intents {
+			if !running.isAnswered[index] && running.isPlainRead {
+				p.stalled[intentKey{running.group, running.intents[index].Key}] = p.now
+			}
+		}
+		running.done(false, kv.ErrUndecided)
+	case running.tickCount == 1 && running.isPlainRead:
+		p.measureRoundTrip(running)
+	case running.tickCount >= probeResendTickCount && p.now >= running.resendTime:
+		running.resendTime = p.now + probeResendInterval
+		p.sendProbe(number, true)
+	}
+	if running.isPlainRead && running.tickCount >= running.tickLimit/2 && p.now >= p.nextSweepTime {
+		p.nextSweepTime = p.now + probeSweepInterval
+		p.probeAllIntents(running.tickLimit)
+	}
+}
+
+// measureRoundTrip lowers the timeout of running after a quorum check of its shard.
+func (p *prober) measureRoundTrip(running *probe) {
+	startTime := p.now
+	term, _ := p.GetServingTerm(running.group)
+	p.ConfirmLeadership(running.group, term, func(error) {
+		tickCount := int(probeRoundTripCount * (p.GetElapsed() - startTime) / TickInterval)
+		running.tickLimit = min(max(tickCount, minProbeTickCount), maxProbeTickCount)
+	})
+}
+
+// probeAllIntents finds the stalled intents of all served shards in the second half of a timeout of tickLimit,
+// so that a pipeline of reads waits for only one of them.
+func (p *prober) probeAllIntents(tickLimit int) {
+	for _, replica := range p.ListServingReplicas() {
+		term, _ := p.GetServingTerm(replica.GetGroup())
+		pending, _ := replica.ListPending(kv.PendingSelection{MaxIndex: math.MaxUint64, Term: term})
+		if intents := slices.DeleteFunc(pending, func(listed kv.Pending) bool { return !replica.IsUndecided(listed) }); len(intents) > 0 {
+			started := p.startProbe(replica.GetGroup(), intents, func(bool, error) {})
+			started.isPlainRead, started.tickCount, started.tickLimit = true, tickLimit/2, tickLimit
+		}
+	}
 }
 
 func (p *prober) abandonProbes() {

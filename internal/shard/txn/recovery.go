@@ -55,19 +55,39 @@ func (c *coordinator) handleInquiry(received *message) {
 	if job == nil || received.inquiry.probeNumber == 0 {
 		return
 	}
-	// The attempt is undecided only if its staged record or a vote is not applied, as for the readers of a cut.
 	if !job.isRecovered && (!job.mayCommit() || job.hasAllGrants()) {
+		c.reportUndecided(job, received)
+		return
+	}
+	// Without a direct write, only a cut can show the commit before its first coordinator does.
+	isOnlyDecider := !job.isRecovered && job.term == job.key.Term && !job.schedule.hasDirectWrite()
+	if isOnlyDecider && received.flags&flagOutsideCuts != 0 {
 		c.reportUndecided(job, received)
 		return
 	}
 	for index := range job.parts {
 		if missing := &job.parts[index]; missing.state != partGranted && (missing.isDirect || !job.schedule.hasDirectWrite()) {
-			query := message{kind: messageQuery, group: missing.group, key: job.key, id: job.id, inquiry: received.inquiry}
-			if received.flags&flagBroadcast != 0 {
-				c.broadcast(&query)
-			} else {
-				c.sendToLeader(&query)
-			}
+			c.queryVote(job, missing, received)
+		}
+	}
+}
+
+// queryVote asks whether the shard of missing has voted, on behalf of the inquiry received.
+func (c *coordinator) queryVote(job *Transaction, missing *part, received *message) {
+	query := message{kind: messageQuery, group: missing.group, key: job.key, id: job.id, inquiry: received.inquiry}
+	isLeaderLate := received.flags&flagBroadcast != 0 || c.now-missing.firstSendTime >= TickInterval
+	if !isLeaderLate {
+		c.sendToLeader(&query)
+		return
+	}
+	if c.getClusterVersion().Supports(base.FeatureFollowerQueries) {
+		query.flags = flagFollowers
+	}
+	for _, node := range c.ListReplicaNodes(missing.group) {
+		if _, isSuspect := c.suspects[node]; isSuspect {
+			c.sendRateLimited(node, &query)
+		} else {
+			c.send(node, &query)
 		}
 	}
 }
@@ -112,6 +132,9 @@ func (c *coordinator) answerInquiry(home base.GroupID, received *message) (undec
 }
 
 func (c *coordinator) handleQueryResult(from base.NodeID, received *message) {
+	if received.flags&flagFollowers != 0 && !c.followerAnswers.addAnswer(from, received) {
+		return
+	}
 	hasVoted := received.flags&flagUnchanged == 0
 	if hasVoted {
 		c.handleVote(from, received)

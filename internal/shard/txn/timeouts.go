@@ -67,6 +67,7 @@ func (c *coordinator) tick() (isActive bool) {
 	if c.now >= c.nextPruneTime {
 		c.nextPruneTime = c.now + time.Second
 		c.contended.removeExpired(c.now)
+		clear(c.followerAnswers)
 		c.slowVoteTickCounts = [2]int32{0, c.slowVoteTickCounts[0]}
 	}
 	return len(c.jobList)+len(c.releaser.votes) > 0

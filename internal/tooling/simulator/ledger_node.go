@@ -129,6 +129,11 @@ func (n *ledgerNode) GetReplica(group base.GroupID) (replica *kv.Replica) {
 	return replica
 }
 
+// ReadLogTail implements txn.Environment.
+func (n *ledgerNode) ReadLogTail(group base.GroupID, appliedIndex uint64) (multiraft.LogTail, bool) {
+	return n.core.ReadLogTail(group, appliedIndex)
+}
+
 // ListServingReplicas implements txn.Environment.
 func (n *ledgerNode) ListServingReplicas() (replicas []*kv.Replica) {
 	for _, group := range n.simulation.listShardGroups() {

@@ -1,0 +1,159 @@
+package txn
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+// findKey returns a key of the shard of n.
+func (n *testNode) findKey() string {
+	for number := 0; ; number++ {
+		if key := "{" + strconv.Itoa(number) + "}"; n.findNode([]byte(key)) == n {
+			return key
+		}
+	}
+}
+
+func (n *testNode) listIntents() []kv.Pending {
+	intents, _ := n.machine.ListPending(kv.AllPending)
+	return intents
+}
+
+// runProbe probes intent as a plain read does, and runs the cluster until the result.
+func (n *testNode) runProbe(intent kv.Pending) (hasCommit bool, err error) {
+	isDone := false
+	n.core.Probe(n.machine.GetGroup(), []kv.Pending{intent}, func(isCommitted bool, probeErr error) { isDone, hasCommit, err = true, isCommitted, probeErr })
+	n.core.Flush()
+	for n.runFor(0); !isDone; {
+		n.runFor(TickInterval)
+	}
+	return hasCommit, err
+}
+
+// followerNode also has a replica of the shard of leader. With hasTail, its log has the leader's unapplied command.
+type followerNode struct {
+	*testNode
+	leader     *testNode
+	hasTail    bool
+	membership string
+}
+
+func (n *followerNode) GetReplica(base.GroupID) *kv.Replica { return n.leader.machine }
+
+func (n *followerNode) ReadLogTail(base.GroupID, uint64) (multiraft.LogTail, bool) {
+	tail := multiraft.LogTail{QuorumSize: 2, Membership: []byte(n.membership)}
+	if n.hasTail {
+		tail.Commands = [][]byte{*n.leader.waitingCommand}
+	}
+	return tail, true
+}
+
+func TestReadBesideAFrozenParticipant(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLinear, isOutsideCuts, isLogged, isApplied, hasDeadFollower bool
+		secondMembership                                              string
+		expectedErr                                                   error
+	}{
+		"intent sent after the freeze":       {},
+		"direct write sent after the freeze": {isLinear: true},
+		"applied intent outside cuts":        {isApplied: true, isOutsideCuts: true},
+		"applied intent":                     {isApplied: true, expectedErr: kv.ErrUndecided},
+		"applied direct write outside cuts":  {isLinear: true, isApplied: true, isOutsideCuts: true, expectedErr: kv.ErrUndecided},
+		"request in one follower's log":      {isLogged: true, expectedErr: kv.ErrUndecided},
+		"one follower":                       {hasDeadFollower: true, expectedErr: kv.ErrUndecided},
+		"two memberships":                    {secondMembership: "older", expectedErr: kv.ErrUndecided},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 0, 6)
+			c.hasReplicaSets, c.prefersLinear = true, test.isLinear
+			home, reader, frozen := c.nodes[0], c.nodes[1], c.nodes[3]
+			if test.isLinear {
+				reader = home // The only other shard writes directly.
+			}
+			for _, follower := range []*followerNode{{c.nodes[4], frozen, test.isLogged, ""}, {c.nodes[5], frozen, false, test.secondMembership}} {
+				follower.core = NewCore(follower.id, follower, testRetention)
+			}
+			frozen.isSilent, c.nodes[5].isSilent = !test.isLogged && !test.isApplied, test.hasDeadFollower
+			c.credit(home.findKey(), reader.findKey(), frozen.findKey())
+			c.deliverAllPackets()
+			if test.isLogged {
+				frozen.proposals = nil
+			}
+			c.runRound()
+			if test.isLinear {
+				c.runRound()
+			}
+			frozen.isSilent = true
+			intent := reader.listIntents()[0]
+			intent.IsOutsideCuts = test.isOutsideCuts
+			hasCommit, err := reader.runProbe(intent)
+			if hasCommit || !errors.Is(err, test.expectedErr) || c.now >= 100*time.Millisecond {
+				t.Errorf("probe = %t, %v after %v, expected false, %v within 100 ms", hasCommit, err, c.now, test.expectedErr)
+			}
+		})
+	}
+}
+
+func TestStalledIntentsDelayAllTheirReadsByUnder100Milliseconds(t *testing.T) {
+	c := newTestCluster(t, 0, 3)
+	frozenHome, healthyHome, reader := c.nodes[0], c.nodes[1], c.nodes[2]
+	for number := range 100 {
+		c.credit(frozenHome.findKey()+strconv.Itoa(number), reader.findKey())
+	}
+	c.runRound()
+	frozenHome.isSilent = true
+	stalled := reader.listIntents()
+	var totalDelay time.Duration
+	for range 20 {
+		startTime := c.now
+		for _, intent := range stalled {
+			if _, err := reader.runProbe(intent); !errors.Is(err, kv.ErrUndecided) {
+				t.Fatalf("probe error = %v, expected ErrUndecided", err)
+			}
+		}
+		totalDelay += c.now - startTime
+		c.runFor(100 * time.Millisecond)
+	}
+	if totalDelay >= 100*time.Millisecond {
+		t.Errorf("the reads took %v in total, expected under 100 ms", totalDelay)
+	}
+	c.credit(healthyHome.findKey(), reader.findKey())
+	c.runRound()
+	if _, err := reader.runProbe(reader.listIntents()[len(stalled)]); err != nil {
+		t.Errorf("probe error with a healthy home = %v, expected none", err)
+	}
+	frozenHome.isSilent = false
+	_, _ = reader.runProbe(stalled[0]) // It is refused, and repeats the inquiry.
+	if _, err := reader.runProbe(stalled[0]); err != nil {
+		t.Errorf("probe error after the home has returned = %v, expected none", err)
+	}
+}
+
+func TestProbeWaitsLongerOnASlowNetwork(t *testing.T) {
+	c := newTestCluster(t, 0, 3)
+	reader, result := c.nodes[1], errors.New("pending")
+	c.credit(c.nodes[0].findKey(), reader.findKey(), c.nodes[2].findKey())
+	c.packets = c.packets[:1]
+	c.runRound()
+	reader.core.Probe(reader.machine.GetGroup(), reader.listIntents(), func(_ bool, err error) { result = err })
+	reader.core.Flush()
+	// Each packet and each quorum check takes three ticks.
+	var inTransit [3][]func()
+	for tick := range maxProbeTickCount {
+		due := inTransit[tick%len(inTransit)]
+		for _, deliver := range due {
+			deliver()
+		}
+		inTransit[tick%len(inTransit)], c.packets = c.packets, nil
+		c.tick()
+	}
+	if result != nil {
+		t.Errorf("probe error = %v, expected none", result)
+	}
+}

@@ -30,7 +30,7 @@ func (h *ReadHints) encodeKeys(space keyspace, firstKey, lastKey []byte) (first,
 func (b *Batch) HintID(hints *ReadHints, firstKey, lastKey []byte) {
 	hints.AddKey(firstKey)
 	if snapshot := b.group.engine.snapshot.Load(); snapshot != nil {
-		snapshot.files.Load().PrefetchID(hints.encodeKeys(b.space, firstKey, lastKey))
+		snapshot.getFiles(b.space).PrefetchID(hints.encodeKeys(b.space, firstKey, lastKey))
 	}
 }
 
@@ -64,5 +64,5 @@ func (b *Batch) IsIDAbsent(hints *ReadHints, firstKey, lastKey []byte) bool {
 	snapshot, isStored := g.engine.snapshot.Load(), g.isStored
 	mayExist := b.writes.findTag(tag)|g.active.findTag(tag)|g.frozen.findTag(tag) != 0 || g.isDescriptorLost || g.space != b.space || snapshot == nil
 	g.mutex.Unlock()
-	return !mayExist && (!isStored || snapshot.files.Load().ExcludesID(hints.encodeKeys(b.space, firstKey, lastKey)))
+	return !mayExist && (!isStored || snapshot.getFiles(b.space).ExcludesID(hints.encodeKeys(b.space, firstKey, lastKey)))
 }

@@ -102,7 +102,7 @@ func (s *benchmarkStore) write(b *testing.B, writeCount, valueBytes int, nextNum
 func (s *benchmarkStore) waitForCompactions() {
 	for idleCount := 0; idleCount < 3; idleCount++ {
 		time.Sleep(10 * time.Millisecond)
-		if s.engine.database.Metrics().Compact.NumInProgress > 0 {
+		if s.engine.root.Metrics().Compact.NumInProgress > 0 {
 			idleCount = 0
 		}
 	}

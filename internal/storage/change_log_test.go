@@ -62,7 +62,7 @@ func TestFloorAndPinKeepChangesPastTheRetention(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem})
 	flushRuns(t, engine, 10, 100)
-	requireNoError(t, engine.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	requireNoError(t, engine.root.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	engine.trimChangeLogs()
 	requireChangeLog(t, engine, 0)
 

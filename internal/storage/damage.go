@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -118,6 +117,12 @@ func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 	}
 }
 
+func (e *Engine) hasDamagedFile(space keyspace) bool {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	return slices.ContainsFunc(e.damage.ranges, func(spaces keyspaceRange) bool { return spaces.contains(space) })
+}
+
 // findDamagedRange returns the keyspaces that share a damaged file with space, and space itself.
 func (e *Engine) findDamagedRange(space keyspace) keyspaceRange {
 	e.damage.mutex.Lock()
@@ -153,7 +158,7 @@ func (e *Engine) exciseDamagedFiles() error {
 func (e *Engine) exciseIfUnused(spaces keyspaceRange) error {
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
-	if slices.ContainsFunc(e.listByKeyspace(), func(listed listedGroup) bool { return spaces.contains(listed.space) }) {
+	if spaces.containsAny(e.listByKeyspace()) {
 		return nil
 	}
 	excisions := []excision{{spaces, e.snapshot.Load().number}}
@@ -161,11 +166,9 @@ func (e *Engine) exciseIfUnused(spaces keyspaceRange) error {
 		excisions = append(excisions, slices.DeleteFunc(slices.Clone(*earlier), func(other excision) bool { return other.spaces == spaces })...)
 	}
 	e.damage.excisions.Store(&excisions)
-	lower, upper := spaces.encodeBounds()
-	if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper}); err != nil {
-		return fmt.Errorf("excise keyspaces %d to %d: %w", spaces.first, spaces.last, err)
+	if err := e.exciseKeyspaces(spaces); err != nil {
+		return err
 	}
-	e.refreshSnapshot()
 	e.damage.mutex.Lock()
 	defer e.damage.mutex.Unlock()
 	e.damage.ranges = slices.DeleteFunc(e.damage.ranges, func(other keyspaceRange) bool { return other == spaces })

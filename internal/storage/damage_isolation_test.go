@@ -65,7 +65,7 @@ func TestCompactionReportsAnUnreadableBlock(t *testing.T) {
 		requireNoError(t, errors.Join(writeRange(group, 0, damageKeyCount, generateRandomBytes(1000)), engine.Flush()))
 		unreadablePath.CompareAndSwap(nil, listFiles(directory, "*.sst")[0])
 	}
-	err := engine.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false)
+	err := engine.root.Compact(t.Context(), []byte{0}, []byte{0xff}, false)
 	if damage := group.GetDamage(); !errors.Is(damage, base.ErrCorrupt) {
 		t.Fatalf("damage = %v after the compaction's error %v, expected ErrCorrupt", damage, err)
 	}

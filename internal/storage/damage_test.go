@@ -89,7 +89,7 @@ func TestDamageCostsOneGroupAndEndsWithItsReplacement(t *testing.T) {
 		{"scrub", 0.3, Options{ScrubInterval: 100 * time.Millisecond}, nil},
 		{"descriptor", 1, Options{}, scanGroup},
 		{"compaction", 0.3, Options{}, func(group *Group) error {
-			return errors.Join(writeRange(group, 0, 1, nil), group.engine.Flush(), markCorruption(group.engine.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
+			return errors.Join(writeRange(group, 0, 1, nil), group.engine.Flush(), markCorruption(group.engine.root.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

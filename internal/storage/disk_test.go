@@ -68,7 +68,7 @@ func TestDeletedDataFreesItsSpaceWithoutFurtherWrites(t *testing.T) {
 			if !engine.IsNearlyFull() {
 				requireNoError(t, engine.Flush())
 			}
-			testkit.WaitUntil(t, "the sstables are compacted", func() bool { return engine.database.Metrics().Total().TablesSize < 100_000 })
+			testkit.WaitUntil(t, "the sstables are compacted", func() bool { return engine.root.Metrics().Total().TablesSize < 100_000 })
 		})
 	}
 }
@@ -130,7 +130,7 @@ func TestFlushedFilesDoNotSpanTwoParts(t *testing.T) {
 	requireNoError(t, writeRange(group, 0, 10, nil))
 	requireNoError(t, engine.Flush())
 	count, err := countChanges(mustPin(t, engine, 1), 0)
-	if fileCount := engine.database.Metrics().Total().TablesCount; fileCount != 3 || count != 10 {
+	if fileCount := engine.root.Metrics().Total().TablesCount; fileCount != 3 || count != 10 {
 		t.Fatalf("%d files have %d changes, expected 3 and 10; error %v", fileCount, count, err)
 	}
 }

@@ -28,11 +28,16 @@ type Engine struct {
 	directory     string
 	directoryFile vfs.File
 	directoryLock *pebble.Lock
+	// pebbleOptions has the options that all databases share.
 	pebbleOptions *pebble.Options
-	database      *pebble.DB
 	disk          diskMonitor
 	flusher       flusher
 	rows          rowCache
+
+	root              *database
+	databases         atomic.Pointer[[]*database]
+	lastDatabase      atomic.Uint32
+	databaseDeletions sync.WaitGroup
 
 	reads           readStatistics
 	prefetchHelpers *semaphore.Weighted
@@ -53,7 +58,10 @@ type Engine struct {
 	ingestMutex       sync.Mutex
 	ingestWaiterCount atomic.Int32
 	replacements      replacementQueue
-	// snapshot is nil while the database is not open.
+	// deletedSpaces has the keyspaces that await their excision. ingestMutex guards it.
+	deletedSpaces    []keyspace
+	hasDeletedSpaces atomic.Bool
+	// snapshot is nil while the databases are not open.
 	snapshot atomic.Pointer[sharedSnapshot]
 	// snapshotCount includes the earlier snapshots that views still use.
 	snapshotCount atomic.Int64
@@ -61,11 +69,9 @@ type Engine struct {
 	// reserveFileBytes belongs to growReserveFile.
 	reserveFileBytes int64
 
-	hasBackgroundError  atomic.Bool
-	compactionScheduler pebbleutil.CompactionScheduler
-	failedCompaction    atomic.Pointer[pebble.CompactionInfo]
-	sublevels           sublevelCache
-	blockSizer          pebbleutil.CompactionBlockSizer
+	hasBackgroundError atomic.Bool
+	failedCompaction   atomic.Pointer[pebble.CompactionInfo]
+	sublevels          sublevelCache
 
 	lastKeyspace   atomic.Uint32
 	lastStagedFile atomic.Uint64
@@ -102,6 +108,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		damage:          damageState{shared: map[keyspaceRange]*sharedDamage{}},
 		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
+	e.databases.Store(new([]*database))
 	e.lifetime, e.stop = context.WithCancel(context.Background())
 	e.flusher.initialize(e, options.MemoryBytes/2)
 	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/8, time.Now()
@@ -138,7 +145,7 @@ func (e *Engine) openGroupLocked(id base.GroupID) *Group {
 	group := e.groups[id]
 	if group == nil {
 		group = e.newGroup(id)
-		group.space = keyspace(e.lastKeyspace.Add(1))
+		group.space = e.allocateKeyspace(id)
 		e.groups[id] = group
 		e.groupCount.Add(1)
 	}
@@ -214,9 +221,8 @@ func (e *Engine) Close() (err error) {
 				return
 			}
 		}
-		e.files.Close()
 		e.changeFiles.deleteGarbage()
-		err = errors.Join(err, e.database.Close(), e.directoryFile.Close(), e.directoryLock.Close())
+		err = errors.Join(err, e.closeDatabases(), e.directoryFile.Close(), e.directoryLock.Close())
 	})
 	return err
 }

@@ -292,7 +292,7 @@ func TestDroppedGroupFreesItsDiskSpaceAfterLastPin(t *testing.T) {
 		t.Fatalf("pin has %d records, expected 100000; error %v", count, err)
 	}
 	pin.Close()
-	testkit.WaitUntil(t, "the files are deleted", func() bool { return engine.database.Metrics().Total().TablesSize < 10_000 })
+	testkit.WaitUntil(t, "the files are deleted", func() bool { return engine.root.Metrics().Total().TablesSize < 10_000 })
 }
 
 func TestWritesAtRepeatedIndexLeaveGap(t *testing.T) {

@@ -269,9 +269,13 @@ func (e *Engine) readExpiryEntries(space keyspace, lower []byte, clockMillis int
 		return nil, 0, ErrClosed
 	}
 	defer snapshot.release()
+	state := snapshot.findDatabase(space)
+	if state == nil {
+		return nil, 0, ErrNoGroup
+	}
 	var bounds pebble.IterOptions
 	bounds.LowerBound, bounds.UpperBound = space.encodeBounds(sectionExpiry, lower, nil)
-	stored, err := snapshot.NewIter(&bounds)
+	stored, err := state.NewIter(&bounds)
 	if err != nil {
 		return nil, 0, snapshot.checkRead(space, err)
 	}

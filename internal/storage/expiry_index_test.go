@@ -82,7 +82,7 @@ func TestStaleEntriesAreDeletedWithoutACaller(t *testing.T) {
 				batch.Set([]byte("live"), encodeExpiry(expiryMillis+9))
 				requireNoError(t, errors.Join(batch.Commit(Applied{Index: uint64(round + 1)}), engine.Flush()))
 			}
-			requireNoError(t, engine.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			requireNoError(t, engine.root.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 			testkit.WaitUntil(t, "only the live entry is stored", func() bool {
 				requireNoError(t, errors.Join(writeRange(group, 0, 0, nil), engine.Flush()))
 				return countStoredEntries(t, group) == 1
@@ -101,7 +101,7 @@ func TestKeyListVersionGetsAnExpiryIndexAndANewChangeLog(t *testing.T) {
 	files, keyListKey := &stagedFiles{engine: engine, fileBytes: maxFileBytes}, space.encodeKey(sectionAges, make([]byte, 12))
 	requireNoError(t, errors.Join(files.set(space.encodeKey(sectionRecords, formatKey(0)), encodeExpiry(7)), files.set(keyListKey, []byte("keys")),
 		files.set(space.encodeKey(sectionDescriptor, nil), []byte{keyListVersion, 1, 20, 1, 0, 16, 0}),
-		engine.ingest([]*stagedFiles{files}, nil, func() {}), engine.Close()))
+		engine.ingest(space, []*stagedFiles{files}, nil, func() {}), engine.Close()))
 
 	engine = mustOpenEngine(t, testDirectory, options)
 	group := mustOpenGroup(t, engine, 1)
@@ -110,7 +110,7 @@ func TestKeyListVersionGetsAnExpiryIndexAndANewChangeLog(t *testing.T) {
 	if dueCount, nextMillis := deleteDueKeys(t, group, 10); dueCount != 2 || nextMillis != math.MaxInt64 {
 		t.Fatalf("%d keys were due and the next at %d, expected 2 and none", dueCount, nextMillis)
 	}
-	if _, _, err := engine.database.Get(keyListKey); err == nil {
+	if _, _, err := engine.root.Get(keyListKey); err == nil {
 		t.Fatal("the list of changed keys is still stored, expected its deletion")
 	}
 }

@@ -77,7 +77,11 @@ func (l listedGroup) buildExpiryIndexIfNeeded() error {
 }
 
 func (l listedGroup) measureExpiryIndex() (int64, error) {
-	byteCount, err := l.group.engine.database.EstimateDiskUsage(l.space.encodeBounds(sectionExpiry, nil, nil))
+	var byteCount uint64
+	err := l.group.engine.useDatabase(l.space, func(d *database) (err error) {
+		byteCount, err = d.EstimateDiskUsage(l.space.encodeBounds(sectionExpiry, nil, nil))
+		return err
+	})
 	return int64(byteCount), err
 }
 
@@ -98,7 +102,7 @@ func (l listedGroup) clearExpiryIndex() error {
 	if err := cmp.Or(g.GetDamage(), files.deleteRange(l.space.encodeBounds(sectionExpiry, nil, nil))); err != nil {
 		return err
 	}
-	return e.ingest([]*stagedFiles{files}, nil, e.refreshSnapshot)
+	return e.ingest(l.space, []*stagedFiles{files}, nil, e.refreshSnapshot)
 }
 
 func (g *Group) setExpiryIndexIncomplete(isIncomplete bool) {
@@ -141,7 +145,7 @@ func (l listedGroup) buildExpiryIndex() error {
 	if g.space != l.space {
 		return ErrNoGroup
 	}
-	return e.ingest(sorter.runs, nil, func() {
+	return e.ingest(l.space, sorter.runs, nil, func() {
 		e.refreshSnapshot()
 		g.setExpiryIndexIncomplete(false)
 		g.indexSizes.builtBytes = 0

@@ -21,7 +21,7 @@ import (
 func acquireFileSet(e *Engine) (*sharedSnapshot, *pebbleutil.FileSet) {
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
-	return e.acquireSnapshot(), e.files.ListFiles(e.database, e.snapshot.Load().files.Load())
+	return e.acquireSnapshot(), e.root.files.ListFiles(e.root.DB, e.snapshot.Load().getFiles(0))
 }
 
 // TestFileSetAgreesWithPebble has overlapping flushes, deletions, compactions that keep old versions for
@@ -57,7 +57,7 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 			requireNoError(t, errors.Join(engine.DropGroup(id), engine.Close()))
 			engine, pin = mustOpenEngine(t, testDirectory, options), nil
 		case action < 3:
-			requireNoError(t, engine.database.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+			requireNoError(t, engine.root.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
 		case action < 6 && pin == nil:
 			var err error
 			pin, err = engine.Pin([]base.GroupID{id})
@@ -67,7 +67,7 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 		snapshot, files := acquireFileSet(engine)
 		for range 300 {
 			key := keyspace(1+random.Uint32N(engine.lastKeyspace.Load()+1)).encodeKey(sectionRecords, formatKey(random.IntN(keyCount)))
-			expected, expectedResult, err := snapshot.getFromPebble(key)
+			expected, expectedResult, err := snapshot.databases[0].getFromPebble(key)
 			isStored := expectedResult == pebbleutil.LookupFound
 			requireNoError(t, err)
 			value, result := files.Get(key)
@@ -97,7 +97,7 @@ func TestPointReadOfADamagedBlockIsCorruption(t *testing.T) {
 	group := mustOpenGroup(t, engine, 1)
 	requireNoError(t, errors.Join(writeRange(group, 0, 20_000, make([]byte, 200)), engine.Flush()))
 	requireValue(t, group, 0, make([]byte, 200))
-	testkit.WaitUntil(t, "the snapshot has a fileSet", func() bool { return engine.snapshot.Load().files.Load() != nil })
+	testkit.WaitUntil(t, "the snapshot has a fileSet", func() bool { return engine.snapshot.Load().getFiles(0) != nil })
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
 	contents, err := os.ReadFile(paths[0])
 	copy(contents[len(contents)/3:], "damaged!")

@@ -63,6 +63,10 @@ func (e *Engine) lockIngestion() {
 // A nil getUrgency means unpaced.
 func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int, getUrgency func() float64) (count int, err error) {
 	writerCount = min(writerCount, e.limitConcurrency(writerCopyCount))
+	number := groups[0].space.getDatabase()
+	if end := slices.IndexFunc(groups, func(listed listedGroup) bool { return listed.space.getDatabase() != number }); end >= 0 {
+		groups = groups[:end] // An ingestion changes one database.
+	}
 	var flushes []*groupFlush
 	var outputs []*stagedFiles
 	var writers errgroup.Group
@@ -75,7 +79,7 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 				byteCount += max(flush.frozen.memtable.byteCount, minGroupCostBytes)
 			}
 		}
-		assigned, files := flushes[start:], &stagedFiles{engine: e, fileBytes: flushFileBytes, getUrgency: getUrgency}
+		assigned, files := flushes[start:], &stagedFiles{engine: e, database: number, fileBytes: flushFileBytes, getUrgency: getUrgency}
 		outputs = append(outputs, files)
 		defer files.discard()
 		writers.Go(func() error {
@@ -96,7 +100,7 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 		for _, flush := range flushes {
 			runs = append(runs, flush.run)
 		}
-		err = e.ingest(outputs, runs, func() { e.finishFlushes(flushes) })
+		err = e.ingest(flushes[0].space, outputs, runs, func() { e.finishFlushes(flushes) })
 	}
 	if err == nil {
 		return count, nil
@@ -147,7 +151,7 @@ func (e *Engine) finishFlushes(flushes []*groupFlush) {
 	var freedBytes int64
 	for _, flush := range flushes {
 		if !flush.group.isStored {
-			e.createKeyspaceLabel(flush.space, flush.group.id)
+			e.selectDatabase(flush.group.id.Generation()).createKeyspaceLabel(flush.space, flush.group.id)
 		}
 		freedBytes += flush.finish()
 	}

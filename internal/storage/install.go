@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -72,7 +73,7 @@ func (l *Loader) installChanges() error {
 	if err := files.set(l.space.encodeKey(sectionDescriptor, nil), next.encode(appendRun(runs, run))); err != nil {
 		return err
 	}
-	return e.ingest(append(l.listOutputs(), files), []changeRun{run}, func() {
+	return e.ingest(l.space, append(l.listOutputs(), files), []changeRun{run}, func() {
 		snapshot := e.newSnapshot()
 		// A view must get the old descriptor with the old snapshot, or the new with the new.
 		g.mutex.Lock()
@@ -148,15 +149,23 @@ func (e *Engine) findStoredKeyspace(id base.GroupID) keyspace {
 	return 0
 }
 
-// takeReplacements dequeues first, and the replacements that can share its ingestion. Those delete nothing,
-// so a view of their groups is right with either snapshot.
+// takeReplacements dequeues first, and the replacements that can share its ingestion: additions that delete nothing,
+// so that a view of their groups is right with either snapshot, or else drops of undamaged groups.
 func (e *Engine) takeReplacements(first *replacement) []*replacement {
 	batch, isTaken := []*replacement{first}, map[base.GroupID]bool{first.next.group: true}
+	isPlainDrop := func(r *replacement) bool {
+		return r.space == 0 && !e.hasDamagedFile(e.findStoredKeyspace(r.next.group))
+	}
+	d, takesDrops := e.selectDatabase(first.next.group.Generation()), isPlainDrop(first)
 	e.replacements.mutex.Lock()
 	defer e.replacements.mutex.Unlock()
 	e.replacements.waiting = slices.DeleteFunc(e.replacements.waiting, func(other *replacement) bool {
 		id := other.next.group
-		if other.space == 0 || isTaken[id] || e.findStoredKeyspace(id) != 0 {
+		canShare := other.space != 0 && e.findStoredKeyspace(id) == 0
+		if takesDrops {
+			canShare = isPlainDrop(other)
+		}
+		if !canShare || isTaken[id] || e.selectDatabase(id.Generation()) != d {
 			return other == first
 		}
 		batch, isTaken[id] = append(batch, other), true
@@ -174,42 +183,73 @@ func (e *Engine) ingestReplacements(batch []*replacement) error {
 	if len(batch) == 1 && first.space == 0 && e.findGroup(first.next.group) == nil {
 		return nil
 	}
-	deletion, previousSpace := &stagedFiles{engine: e, fileBytes: maxFileBytes}, e.findStoredKeyspace(first.next.group)
+	d := e.selectDatabase(first.next.group.Generation())
+	deletion := &stagedFiles{engine: e, database: d.number, fileBytes: maxFileBytes}
 	defer deletion.discard()
-	if previousSpace != 0 {
-		if err := e.stageKeyspaceDeletion(deletion, previousSpace, batch); err != nil {
+	var runs []changeRun
+	outputs, previousGroups := []*stagedFiles{deletion}, map[keyspace]base.GroupID{}
+	for _, added := range batch {
+		outputs, runs = append(outputs, added.outputs...), append(runs, added.runs...)
+		if added.space != 0 { // The generation may have lost its database since NewLoader.
+			added.space = d.number.getKeyspace(added.space.getPrefix())
+		}
+		if space := e.findStoredKeyspace(added.next.group); space != 0 {
+			previousGroups[space] = added.next.group
+		}
+	}
+	for _, spaces := range joinAdjacentKeyspaces(slices.Sorted(maps.Keys(previousGroups))) {
+		if err := e.stageKeyspaceDeletion(deletion, spaces, batch); err != nil {
 			return err
 		}
 	}
-	var runs []changeRun
-	outputs := []*stagedFiles{deletion}
-	for _, added := range batch {
-		outputs, runs = append(outputs, added.outputs...), append(runs, added.runs...)
-	}
-	return e.ingest(outputs, runs, func() {
+	return e.ingest(d.number.getKeyspace(0), outputs, runs, func() {
+		// A dropped group must not be read with the new snapshot, nor an added one with the old.
+		for _, dropped := range batch[1:] {
+			if dropped.space == 0 {
+				e.switchKeyspace(dropped, nil)
+			}
+		}
 		e.switchKeyspace(first, e.newSnapshot())
-		e.createDeletionMarker(previousSpace)
-		e.removeKeyspaceLabel(previousSpace, first.next.group)
-		for _, added := range batch[1:] {
-			e.switchKeyspace(added, nil)
+		for space, id := range previousGroups {
+			e.createEmptyFile(d.getDeletionMarkerPath(space))
+			d.removeKeyspaceLabel(space, id)
+			e.queueExcision(space)
 		}
 		for _, added := range batch {
-			e.createKeyspaceLabel(added.space, added.next.group)
+			if added != first && added.space != 0 {
+				e.switchKeyspace(added, nil)
+			}
+			d.createKeyspaceLabel(added.space, added.next.group)
 		}
-		e.syncKeyspaceLabels()
+		d.syncKeyspaceLabels()
+		if d != e.root && e.removeEmptyDatabases() {
+			e.refreshSnapshot()
+		}
 	})
 }
 
-// stageKeyspaceDeletion stages the deletion of space, for an ingestion together with batch. Pebble reads an existing
+// joinAdjacentKeyspaces returns the ranges that consist of the sorted spaces.
+func joinAdjacentKeyspaces(spaces []keyspace) (ranges []keyspaceRange) {
+	for _, space := range spaces {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].last+1 == space {
+			ranges[last].last = space
+		} else {
+			ranges = append(ranges, keyspaceRange{space, space})
+		}
+	}
+	return ranges
+}
+
+// stageKeyspaceDeletion stages the deletion of spaces, for an ingestion together with batch. Pebble reads an existing
 // file if an ingested one lies strictly inside it. So the staged file extends to the end of the damaged files that
-// space shares, with a second range that no key can have.
-func (e *Engine) stageKeyspaceDeletion(deletion *stagedFiles, space keyspace, batch []*replacement) error {
-	last := e.findDamagedRange(space).last
-	if err := deletion.deleteRange(keyspaceRange{space, space}.encodeBounds()); err != nil || last == space {
+// a single keyspace shares, with a second range that no key can have.
+func (e *Engine) stageKeyspaceDeletion(deletion *stagedFiles, spaces keyspaceRange, batch []*replacement) error {
+	last, hasSeveralDrops := e.findDamagedRange(spaces.last).last, len(batch) > 1 && batch[1].space == 0
+	if err := deletion.deleteRange(spaces.encodeBounds()); err != nil || last == spaces.last || hasSeveralDrops {
 		return err
 	}
 	for _, added := range batch {
-		if (keyspaceRange{space, last}).contains(added.space) {
+		if (keyspaceRange{spaces.first, last}).contains(added.space) {
 			return fmt.Errorf("the new keyspace %d lies inside a damaged file: %w", added.space, base.ErrCorrupt)
 		}
 	}

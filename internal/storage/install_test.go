@@ -20,7 +20,7 @@ func TestWaitingInstallationsShareAnIngestion(t *testing.T) {
 	}
 	requireNoError(t, engine.Flush())
 	engine.lockIngestion()
-	previousCount := engine.database.Metrics().Ingest.Count
+	previousCount := engine.root.Metrics().Ingest.Count
 	var installers errgroup.Group
 	for number := range groupCount + 1 { // The last group is installed twice.
 		id := min(number+1, groupCount)
@@ -32,7 +32,7 @@ func TestWaitingInstallationsShareAnIngestion(t *testing.T) {
 	testkit.WaitUntil(t, "all installations to wait", func() bool { return engine.ingestWaiterCount.Load() > groupCount })
 	engine.ingestMutex.Unlock()
 	requireNoError(t, installers.Wait())
-	if count := engine.database.Metrics().Ingest.Count - previousCount; count > storedCount+2 {
+	if count := engine.root.Metrics().Ingest.Count - previousCount; count > storedCount+2 {
 		t.Errorf("ingestion count = %d, expected one for the new groups and one for each replaced state", count)
 	}
 	for _, checked := range []*Engine{engine, mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem.CrashClone(vfs.CrashCloneCfg{})})} {

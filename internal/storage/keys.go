@@ -3,19 +3,26 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// A keyspace is the prefix of all Pebble keys of one group. Install switches a group to a new
+// A keyspace is a databaseNumber (high 32 bits) and the prefix of all Pebble keys of one group. Install switches a group to a new
 // keyspace and deletes the old one with a range tombstone. Unlike an excise, that leaves Pebble
 // snapshots intact. All integers in keys are big-endian.
 //
-//	keyspace(4) | sectionRecords | record key                 -> value
-//	keyspace(4) | sectionAges | part number(4)                -> part of the age list of the last flush
-//	keyspace(4) | sectionDescriptor                           -> descriptor
-//	keyspace(4) | sectionExpiry | expiry time(8) | record key -> nothing
-type keyspace uint32
+//	prefix(4) | sectionRecords | record key                 -> value
+//	prefix(4) | sectionAges | part number(4)                -> part of the age list of the last flush
+//	prefix(4) | sectionDescriptor                           -> descriptor
+//	prefix(4) | sectionExpiry | expiry time(8) | record key -> nothing
+type keyspace uint64
+
+func (n databaseNumber) getKeyspace(prefix uint32) keyspace {
+	return keyspace(n)<<32 | keyspace(prefix)
+}
+func (k keyspace) getDatabase() databaseNumber { return databaseNumber(k >> 32) }
+func (k keyspace) getPrefix() uint32           { return uint32(k) }
 
 const (
 	sectionRecords byte = iota
@@ -35,10 +42,10 @@ const (
 )
 
 // decodeKeyspace returns the keyspace of a Pebble key or bound.
-func decodeKeyspace(key []byte) keyspace {
+func (n databaseNumber) decodeKeyspace(key []byte) keyspace {
 	var padded [keyspaceBytes]byte
 	copy(padded[:], key)
-	return keyspace(binary.BigEndian.Uint32(padded[:]))
+	return n.getKeyspace(binary.BigEndian.Uint32(padded[:]))
 }
 
 // The record key of a transaction id is slot(2) | kind(1) | bucket(4, only for kindBucketedID) | id. The
@@ -70,7 +77,7 @@ func parseStoredTransactionID(key []byte) (id []byte, isID bool) {
 }
 
 func (k keyspace) appendKey(buffer []byte, section byte, key []byte) []byte {
-	return append(append(binary.BigEndian.AppendUint32(buffer, uint32(k)), section), key...)
+	return append(append(binary.BigEndian.AppendUint32(buffer, k.getPrefix()), section), key...)
 }
 
 func (k keyspace) encodeKey(section byte, key []byte) []byte {
@@ -90,6 +97,10 @@ func (k keyspace) encodeBounds(section byte, lower, upper []byte) (encodedLower,
 type keyspaceRange struct{ first, last keyspace }
 
 func (r keyspaceRange) contains(space keyspace) bool { return r.first <= space && space <= r.last }
+
+func (r keyspaceRange) containsAny(groups []listedGroup) bool {
+	return slices.ContainsFunc(groups, func(listed listedGroup) bool { return r.contains(listed.space) })
+}
 
 func (r keyspaceRange) encodeBounds() (lower, upper []byte) {
 	return r.first.encodeKey(sectionRecords, nil), r.last.encodeKey(sectionEnd, nil)

@@ -46,7 +46,7 @@ func (e *Engine) NewLoader(id base.GroupID) (*Loader, error) {
 	if e.lifetime.Err() != nil {
 		return nil, ErrClosed
 	}
-	loader := &Loader{engine: e, id: id, space: keyspace(e.lastKeyspace.Add(1))}
+	loader := &Loader{engine: e, id: id, space: e.allocateKeyspace(id)}
 	loader.NewPart()
 	return loader, nil
 }

@@ -16,21 +16,22 @@ func selectBlockSizes(hasLongKeys bool) pebbleutil.BlockSizes {
 	return pebbleutil.BlockSizes{DataBytes: blockBytes, IndexBytes: indexBlockBytes}
 }
 
-// noteCompactionBegin runs under Pebble's mutex, possibly before Open has set e.database.
-func (e *Engine) noteCompactionBegin(info pebble.CompactionInfo) {
-	if e.snapshot.Load() == nil {
-		e.blockSizer.CompactionBegin(nil, pebbleutil.BlockSizes{})
+// noteCompactionBegin runs under Pebble's mutex, possibly before open has returned.
+func (d *database) noteCompactionBegin(info pebble.CompactionInfo) {
+	e := d.engine
+	if !d.isOpen.Load() || e.snapshot.Load() == nil {
+		d.blockSizer.CompactionBegin(nil, pebbleutil.BlockSizes{})
 		return
 	}
 	hasLongKeys, sizes := false, e.sizes.Load()
 	for _, level := range info.Input {
 		for _, file := range level.Tables {
-			for space := decodeKeyspace(file.Smallest.UserKey); sizes.hasLongKeys && space <= decodeKeyspace(file.Largest.UserKey); space++ {
+			for space := d.number.decodeKeyspace(file.Smallest.UserKey); sizes.hasLongKeys && space <= d.number.decodeKeyspace(file.Largest.UserKey); space++ {
 				hasLongKeys = hasLongKeys || sizes.byKeyspace[space].hasLongKeys
 			}
 		}
 	}
-	e.blockSizer.CompactionBegin(e.database, selectBlockSizes(hasLongKeys))
+	d.blockSizer.CompactionBegin(d.DB, selectBlockSizes(hasLongKeys))
 }
 
 // observeKey ends the current file, if its blocks are too small for the long keys of space.

@@ -21,7 +21,7 @@ func TestLongCommonPrefixesKeepIndexBlocksSmall(t *testing.T) {
 	long, short := mustOpenGroup(t, engine, 1), mustOpenGroup(t, engine, 2)
 	checkFiles := func(step string) {
 		t.Helper()
-		levels, err := engine.database.SSTables(pebble.WithProperties())
+		levels, err := engine.root.SSTables(pebble.WithProperties())
 		requireNoError(t, err)
 		for _, files := range levels {
 			for _, file := range files {
@@ -29,7 +29,7 @@ func TestLongCommonPrefixesKeepIndexBlocksSmall(t *testing.T) {
 				if properties.TopLevelIndexSize > pebbleutil.MinLongKeyFileBytes {
 					t.Errorf("after the %s, a file of %d bytes has an index block of %d bytes", step, file.Size, properties.TopLevelIndexSize)
 				}
-				if getKeyspaces(&file).first == short.space && properties.RawValueSize > properties.NumDataBlocks*blockBytes {
+				if engine.root.number.getKeyspaces(&file).first == short.space && properties.RawValueSize > properties.NumDataBlocks*blockBytes {
 					t.Errorf("after the %s, a file with short keys has %d bytes in %d blocks", step, properties.RawValueSize, properties.NumDataBlocks)
 				}
 			}
@@ -45,7 +45,7 @@ func TestLongCommonPrefixesKeepIndexBlocksSmall(t *testing.T) {
 		checkFiles("flush")
 		testkit.WaitUntil(t, "the sizes of the files are known", func() bool { return engine.sizes.Load().byKeyspace[long.space].entryCount >= 1000 })
 	}
-	requireNoError(t, errors.Join(engine.compactKeyspace(long.space), engine.compactKeyspace(short.space)))
+	requireNoError(t, errors.Join(engine.root.compactKeyspace(long.space), engine.root.compactKeyspace(short.space)))
 	checkFiles("compaction")
 }
 

@@ -25,7 +25,7 @@ func (e *Engine) startMaintenance() {
 		filterBytesGauge.Set(float64(e.files.GetFilterBytes()))
 		return errors.Join(err, e.exciseDamagedFiles())
 	})
-	e.repeatTask(maintenanceInterval, e.isolateSharedDamage)
+	e.repeatTask(maintenanceInterval, func() error { return errors.Join(e.isolateSharedDamage(), e.exciseDeletedKeyspaces()) })
 	e.repeatTask(maintenanceInterval, e.growReserveFile)
 	e.repeatTask(2*maintenanceInterval, e.flushIfNearlyFull)
 	e.repeatTask(probeInterval, e.disk.probeDisk)

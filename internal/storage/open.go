@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
@@ -26,7 +27,7 @@ const (
 
 func isSSTable(path string) bool { return strings.HasSuffix(path, ".sst") }
 
-// openDirectory locks the directory, and opens the database in it.
+// openDirectory locks the directory, and opens the databases in it.
 func (e *Engine) openDirectory() (err error) {
 	fileSystem := e.options.FileSystem
 	if err := fileSystem.MkdirAll(fileSystem.PathJoin(e.directory, labelDirectory), 0o700); err != nil {
@@ -38,13 +39,13 @@ func (e *Engine) openDirectory() (err error) {
 	if e.directoryFile, err = fileSystem.OpenDir(e.directory); err != nil {
 		return errors.Join(err, e.directoryLock.Close())
 	}
-	if err := e.openDatabase(); err != nil {
+	if err := e.openDatabases(); err != nil {
 		return errors.Join(err, e.directoryFile.Close(), e.directoryLock.Close())
 	}
 	return nil
 }
 
-func (e *Engine) openDatabase() error {
+func (e *Engine) openDatabases() error {
 	fileSystem := e.options.FileSystem
 	// This comes first, because unfinished files may have filled the disk.
 	if err := errors.Join(fileSystem.RemoveAll(e.getStagingPath()), fileSystem.MkdirAll(e.getStagingPath(), 0o700)); err != nil {
@@ -55,26 +56,56 @@ func (e *Engine) openDatabase() error {
 		return err
 	}
 	e.lastStagedFile.Store(lastFileNumber)
-	names, err := fileSystem.List(e.directory)
-	if err != nil {
+	e.pebbleOptions = e.newPebbleOptions()
+	e.root, e.files = &database{engine: e, directory: e.directory}, pebbleutil.NewFileCache(fileSystem, e.pebbleOptions)
+	if err := e.loadDatabases(); err != nil {
+		return errors.Join(markCorruption(err), e.closeDatabases())
+	}
+	return nil
+}
+
+func (e *Engine) loadDatabases() error {
+	if err := e.root.open(); err != nil {
 		return err
 	}
-	if err := pebbleutil.CheckManifest(fileSystem, e.directory); err != nil {
-		return classifyOpenError(err)
+	e.addDatabase(e.root)
+	if err := e.openGenerationDatabases(); err != nil {
+		return err
 	}
-	e.pebbleOptions = e.newPebbleOptions()
-	defer e.pebbleOptions.Cache.Unref()
-	// Without its manifest marker, Pebble would create an empty database and delete the sstables.
-	e.pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, isSSTable)
-	e.database, err = pebble.Open(e.directory, e.pebbleOptions)
-	if err != nil {
-		return classifyOpenError(err)
+	if err := e.refreshSizes(); err != nil {
+		return err
 	}
-	if err := markCorruption(e.loadGroups()); err != nil {
-		return errors.Join(err, e.database.Close())
+	for _, d := range e.listDatabases() {
+		if err := d.loadGroups(); err != nil {
+			return err
+		}
 	}
-	e.files = pebbleutil.NewFileCache(fileSystem, e.directory, e.pebbleOptions)
+	e.removeEmptyDatabases()
 	return nil
+}
+
+func (e *Engine) closeDatabases() (err error) {
+	e.databaseDeletions.Wait()
+	e.files.Close()
+	for _, d := range e.listDatabases() {
+		err = errors.Join(err, d.Close())
+	}
+	e.pebbleOptions.FileCache.Unref()
+	e.pebbleOptions.Cache.Unref()
+	return err
+}
+
+// listDirectory returns the sorted names in path, which need not exist.
+func (e *Engine) listDirectory(path string) ([]string, error) {
+	names, err := durable.ListSorted(e.options.FileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func (e *Engine) syncDirectory(path string) error {
+	return durable.SyncAndClose(e.options.FileSystem.OpenDir(path))
 }
 
 // classifyOpenError also recognizes missing and truncated files, which pebble.Open does not mark.
@@ -87,8 +118,9 @@ func classifyOpenError(err error) error {
 }
 
 // loadGroups reads the descriptor of every keyspace that an sstable may have.
-func (e *Engine) loadGroups() error {
-	labels, err := e.readKeyspaceLabels()
+func (d *database) loadGroups() error {
+	e, previousCount := d.engine, d.engine.groupCount.Load()
+	labels, err := d.readKeyspaceLabels()
 	if err != nil {
 		return err
 	}
@@ -97,19 +129,22 @@ func (e *Engine) loadGroups() error {
 	}
 	unreadable := map[keyspace]error{}
 	for _, space := range slices.Sorted(maps.Keys(e.sizes.Load().byKeyspace)) {
-		e.lastKeyspace.Store(uint32(space))
-		if err := e.loadGroup(space); isCorruption(err) {
+		if space.getDatabase() != d.number {
+			continue
+		}
+		e.lastKeyspace.Store(max(e.lastKeyspace.Load(), space.getPrefix()))
+		if err := d.loadGroup(space); isCorruption(err) {
 			unreadable[space] = markCorruption(err)
 		} else if err != nil {
 			return err
 		}
 	}
-	isDiskUnreadable := len(unreadable) > 1 && e.groupCount.Load() == 0
+	isDiskUnreadable := len(unreadable) > 1 && e.groupCount.Load() == previousCount
 	for space, cause := range unreadable {
 		if isDiskUnreadable && errors.Is(cause, syscall.EIO) {
 			return cause
 		}
-		if err := e.loadDamagedGroup(space, labels, cause); err != nil {
+		if err := d.loadDamagedGroup(space, labels, cause); err != nil {
 			return err
 		}
 	}
@@ -117,27 +152,33 @@ func (e *Engine) loadGroups() error {
 		if id, isLabelled := labels[listed.space]; isLabelled && id == listed.group.id {
 			delete(labels, listed.space)
 		} else {
-			e.createKeyspaceLabel(listed.space, listed.group.id)
+			d.createKeyspaceLabel(listed.space, listed.group.id)
 		}
 	}
 	for space, id := range labels {
-		e.removeKeyspaceLabel(space, id)
+		d.removeKeyspaceLabel(space, id)
 	}
-	e.removeObsoleteDeletionMarkers()
+	d.loadDeletionMarkers()
 	return nil
 }
 
+// readDescriptor returns pebble.ErrNotFound if space was deleted.
+func readDescriptor(reader pebble.Reader, space keyspace) (descriptor, []changeRun, error) {
+	encoded, closer, err := reader.Get(space.encodeKey(sectionDescriptor, nil))
+	if err != nil {
+		return descriptor{}, nil, err
+	}
+	defer closer.Close()
+	return decodeDescriptor(bytes.Clone(encoded))
+}
+
 // loadGroup does nothing if space was deleted.
-func (e *Engine) loadGroup(space keyspace) error {
-	encoded, closer, err := e.database.Get(space.encodeKey(sectionDescriptor, nil))
+func (d *database) loadGroup(space keyspace) error {
+	e := d.engine
+	stored, runs, err := readDescriptor(d, space)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	stored, runs, err := decodeDescriptor(bytes.Clone(encoded))
-	if err != nil {
 		return err
 	}
 	for _, run := range runs {
@@ -151,13 +192,14 @@ func (e *Engine) loadGroup(space keyspace) error {
 }
 
 // loadDamagedGroup adds the group whose descriptor in space is unreadable, or returns cause if no label names it.
-func (e *Engine) loadDamagedGroup(space keyspace, labels map[keyspace]base.GroupID, cause error) error {
+func (d *database) loadDamagedGroup(space keyspace, labels map[keyspace]base.GroupID, cause error) error {
+	e := d.engine
 	id, isLabelled := labels[space]
 	if spaces := e.findDamagedRange(space); !isLabelled && spaces.first < spaces.last {
 		// The bounds of a shared file also span deleted and unused keyspaces. If a crash has lost the label of a
 		// flushed group instead, its Raft log restores the group or shows that it is missing.
 		return nil
-	} else if !isLabelled && !e.hasDeletionMarker(space) {
+	} else if !isLabelled && !d.hasDeletionMarker(space) {
 		return cause
 	}
 	// A group has one keyspace, so if another descriptor names it, this one was deleted.
@@ -178,43 +220,45 @@ func (e *Engine) addGroup(group *Group) {
 	e.groupCount.Add(1)
 }
 
-func (e *Engine) readKeyspaceLabels() (map[keyspace]base.GroupID, error) {
-	names, err := e.options.FileSystem.List(e.options.FileSystem.PathJoin(e.directory, labelDirectory))
+func (d *database) getLabelsPath() string {
+	return d.engine.options.FileSystem.PathJoin(d.directory, labelDirectory)
+}
+
+func (d *database) readKeyspaceLabels() (map[keyspace]base.GroupID, error) {
+	names, err := d.engine.listDirectory(d.getLabelsPath())
 	labels := map[keyspace]base.GroupID{}
 	for _, name := range names {
-		var space keyspace
+		var prefix uint32
 		var id base.GroupID
-		if _, err := fmt.Sscanf(name, labelFormat, &space, &id); err == nil {
-			labels[space] = id
+		if _, err := fmt.Sscanf(name, labelFormat, &prefix, &id); err == nil {
+			labels[d.number.getKeyspace(prefix)] = id
 		}
 	}
 	return labels, err
 }
 
-func (e *Engine) getLabelPath(space keyspace, id base.GroupID) string {
-	return e.options.FileSystem.PathJoin(e.directory, labelDirectory, fmt.Sprintf(labelFormat, space, uint64(id)))
+func (d *database) getLabelPath(space keyspace, id base.GroupID) string {
+	return d.engine.options.FileSystem.PathJoin(d.getLabelsPath(), fmt.Sprintf(labelFormat, space.getPrefix(), uint64(id)))
 }
 
 // createKeyspaceLabel ignores the keyspace 0. After a failure, the next Open tries again.
-func (e *Engine) createKeyspaceLabel(space keyspace, id base.GroupID) {
-	if space == 0 {
-		return
+func (d *database) createKeyspaceLabel(space keyspace, id base.GroupID) {
+	if space != 0 {
+		d.engine.createEmptyFile(d.getLabelPath(space, id))
 	}
-	if file, err := e.options.FileSystem.Create(e.getLabelPath(space, id), vfs.WriteCategoryUnspecified); err == nil {
+}
+
+// createEmptyFile ignores errors.
+func (e *Engine) createEmptyFile(path string) {
+	if file, err := e.options.FileSystem.Create(path, vfs.WriteCategoryUnspecified); err == nil {
 		_ = file.Close()
 	}
 }
 
 // syncKeyspaceLabels ignores errors, as createKeyspaceLabel does.
-func (e *Engine) syncKeyspaceLabels() {
-	if directory, err := e.options.FileSystem.OpenDir(e.options.FileSystem.PathJoin(e.directory, labelDirectory)); err == nil {
-		_, _ = directory.Sync(), directory.Close()
-	}
-}
+func (d *database) syncKeyspaceLabels() { _ = d.engine.syncDirectory(d.getLabelsPath()) }
 
-// removeKeyspaceLabel ignores the keyspace 0. After a failure, the next Open tries again.
-func (e *Engine) removeKeyspaceLabel(space keyspace, id base.GroupID) {
-	if space != 0 {
-		_ = e.options.FileSystem.Remove(e.getLabelPath(space, id))
-	}
+// removeKeyspaceLabel ignores errors, after which the next Open tries again.
+func (d *database) removeKeyspaceLabel(space keyspace, id base.GroupID) {
+	_ = d.engine.options.FileSystem.Remove(d.getLabelPath(space, id))
 }

@@ -46,11 +46,10 @@ const (
 // cache is outside the Go heap.
 func ComputeBlockCacheBytes(memoryBytes int64) int64 { return memoryBytes / 8 * 3 }
 
-// newPebbleOptions returns options with a Cache, whose reference the caller releases.
+// newPebbleOptions returns options with a Cache and a FileCache, whose references closeDatabases releases.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 compactionFileSystem{pebbleutil.ManifestFileSystem{FS: metadataFileSystem{e.options.FileSystem, e}}, e},
-		Lock:               e.directoryLock,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Cache:              pebble.NewCache(ComputeBlockCacheBytes(e.options.MemoryBytes)),
 		MaxOpenFiles:       getMaxOpenFiles(),
@@ -67,11 +66,6 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				e.reportFileDamage(getFileBounds(info.Bounds.Start, info.Bounds.End.Key), fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
-			},
-			CompactionBegin: e.noteCompactionBegin,
-			CompactionEnd:   e.noteCompactionEnd,
 			BackgroundError: func(err error) {
 				if !isCorruption(err) {
 					e.disk.recordWriteError(fmt.Errorf("compact storage: %w", err))
@@ -87,10 +81,6 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxFileBytes)
 	}
-	options.Experimental.CompactionScheduler = &e.compactionScheduler
-	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, e.findFileBoundary(decodeKeyspace(startKey)).encodeKey(sectionRecords, nil), nil
-	}
 	// With readaheadFile, readahead is at most 512 KiB. The kernel's can be megabytes, which would turn a
 	// paced scan into bursts.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
@@ -102,6 +92,25 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Filters = map[string]pebble.FilterPolicy{pebbleutil.UndividedFilterPolicy.Name(): pebbleutil.UndividedFilterPolicy}
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
+	options.FileCache = pebble.NewFileCache(options.Experimental.FileCacheShards, pebble.FileCacheSize(options.MaxOpenFiles))
+	return options
+}
+
+// newPebbleOptions adds what depends on the database to the engine's options.
+func (d *database) newPebbleOptions() *pebble.Options {
+	e := d.engine
+	options, listener := e.pebbleOptions.Clone(), *e.pebbleOptions.EventListener
+	if d == e.root {
+		options.Lock = e.directoryLock
+	}
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		d.reportFileDamage(getFileBounds(info.Bounds.Start, info.Bounds.End.Key), fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
+	}
+	listener.CompactionBegin, listener.CompactionEnd = d.noteCompactionBegin, d.noteCompactionEnd
+	options.EventListener, options.Experimental.CompactionScheduler = &listener, &d.compactionScheduler
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, e.findFileBoundary(d.number.decodeKeyspace(startKey)).encodeKey(sectionRecords, nil), nil
+	}
 	return options
 }
 
@@ -153,8 +162,12 @@ func (e *Engine) getSublevelCount() (count int, isCompacting bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if now := time.Now(); now.After(cache.expiry) && e.snapshot.Load() != nil {
-		metrics := e.database.Metrics()
-		cache.count, cache.isCompacting, cache.expiry = int(metrics.Levels[0].Sublevels), metrics.Compact.NumInProgress > 0, now.Add(compactionPollInterval)
+		cache.count, cache.isCompacting, cache.expiry = 0, false, now.Add(compactionPollInterval)
+		for d := range e.yieldDatabases {
+			if metrics := d.Metrics(); int(metrics.Levels[0].Sublevels) >= cache.count {
+				cache.count, cache.isCompacting = int(metrics.Levels[0].Sublevels), metrics.Compact.NumInProgress > 0
+			}
+		}
 		sublevelsGauge.Set(float64(cache.count))
 	}
 	return cache.count, cache.isCompacting

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -91,7 +92,8 @@ func (r *spaceReclaimer) reclaimSpace() error {
 		if e.lifetime.Err() != nil || disk.TotalBytes > 0 && min(sizes[space].estimateLiveBytes(), maxCompactionBytes) > disk.FreeBytes*3/4 {
 			break
 		}
-		if err := e.compactKeyspace(space); err != nil {
+		err := e.useDatabase(space, func(d *database) error { return d.compactKeyspace(space) })
+		if err != nil && !errors.Is(err, ErrNoGroup) {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("compact keyspace %d: %w", space, err))
 		}
 		r.compactionTimes[space] = time.Now()
@@ -100,16 +102,17 @@ func (r *spaceReclaimer) reclaimSpace() error {
 }
 
 // compactKeyspace compacts one part of space at a time, so that it needs less free space than the group takes.
-func (e *Engine) compactKeyspace(space keyspace) error {
+func (d *database) compactKeyspace(space keyspace) error {
+	e := d.engine
 	if e.IsNearlyFull() {
-		defer pebbleutil.SuspendAutomaticCompactions(e.database)()
+		defer pebbleutil.SuspendAutomaticCompactions(d.DB)()
 	}
 	lower, upper := keyspaceRange{space, space}.encodeBounds()
 	for _, lastKey := range e.sizes.Load().byKeyspace[space].partEnds {
-		if err := e.database.Compact(e.lifetime, lower, lastKey, false); err != nil {
+		if err := d.Compact(e.lifetime, lower, lastKey, false); err != nil {
 			return err
 		}
 		lower = append(slices.Clip(lastKey), 0)
 	}
-	return e.database.Compact(e.lifetime, lower, upper, false)
+	return d.Compact(e.lifetime, lower, upper, false)
 }

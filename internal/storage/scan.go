@@ -48,7 +48,7 @@ func (v *view) scanBelow(overlay memtableView, request scanRequest) (resumeKey [
 	}
 	var stored pebbleutil.BoundedIterator
 	lower, upper := v.space.encodeBounds(sectionRecords, request.lower, request.upper)
-	if err := stored.Open(v.snapshot.Snapshot, lower, upper, request.isReverse, request.maxTombstoneCount); err != nil {
+	if err := stored.Open(v.snapshot.findDatabase(v.space).Snapshot, lower, upper, request.isReverse, request.maxTombstoneCount); err != nil {
 		return nil, v.snapshot.checkRead(v.space, err)
 	}
 	versions := newMemtableIterator([]memtableView{overlay, v.active, v.frozen}, request.lower, request.upper, request.isReverse)

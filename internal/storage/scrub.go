@@ -32,21 +32,30 @@ func isScrubDue(fileNumber uint64, interval time.Duration, start, end time.Time)
 }
 
 func (s *scrubber) scrubDueFiles() error {
-	e, start := s.engine, s.lastTime
+	start := s.lastTime
 	s.lastTime = time.Now()
-	levels, err := e.database.SSTables()
+	var errs []error
+	for d := range s.engine.yieldDatabases {
+		errs = append(errs, d.scrubDueFiles(start, s.lastTime))
+	}
+	return errors.Join(errs...)
+}
+
+func (d *database) scrubDueFiles(start, end time.Time) error {
+	e := d.engine
+	levels, err := d.SSTables()
 	for _, files := range levels {
 		for _, file := range files {
-			if e.lifetime.Err() == nil && isScrubDue(uint64(file.BackingSSTNum), e.options.ScrubInterval, start, s.lastTime) {
-				err = cmp.Or(e.scrubFile(&file), err)
+			if e.lifetime.Err() == nil && isScrubDue(uint64(file.BackingSSTNum), e.options.ScrubInterval, start, end) {
+				err = cmp.Or(d.scrubFile(&file), err)
 			}
 		}
 	}
 	return err
 }
 
-func (e *Engine) scrubFile(info *pebble.SSTableInfo) error {
-	path := e.files.GetPath(info)
+func (d *database) scrubFile(info *pebble.SSTableInfo) error {
+	e, path := d.engine, d.files.GetPath(info)
 	file, err := e.options.FileSystem.Open(path, vfs.RandomReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // A compaction has read and replaced it.
@@ -54,9 +63,9 @@ func (e *Engine) scrubFile(info *pebble.SSTableInfo) error {
 		return err
 	}
 	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
-	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e}, info)
+	err = d.files.VerifyFile(&scrubbedFile{File: file, engine: e}, info)
 	if e.lifetime.Err() == nil && isCorruption(err) {
-		e.reportFileDamage(getFileBounds(info.Smallest.UserKey, info.Largest.UserKey), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
+		d.reportFileDamage(getFileBounds(info.Smallest.UserKey, info.Largest.UserKey), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
 		return nil
 	}
 	return err

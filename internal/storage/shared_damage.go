@@ -23,8 +23,8 @@ func getFileBounds(first, last []byte) pebble.KeyRange {
 }
 
 // reportFileDamage is reportDamage for an unknown block of the file with bounds. It does no I/O.
-func (e *Engine) reportFileDamage(bounds pebble.KeyRange, cause error) {
-	spaces := keyspaceRange{decodeKeyspace(bounds.Start), decodeKeyspace(bounds.End)}
+func (d *database) reportFileDamage(bounds pebble.KeyRange, cause error) {
+	e, spaces := d.engine, keyspaceRange{d.number.decodeKeyspace(bounds.Start), d.number.decodeKeyspace(bounds.End)}
 	if spaces.first == spaces.last {
 		e.reportDamage(spaces, cause)
 		return
@@ -57,7 +57,7 @@ func (e *Engine) isolateSharedDamage() error {
 	var errs []error
 	for spaces, damage := range e.listSharedDamage() {
 		if !damage.isScanned {
-			e.scanForDamage(damage.bounds)
+			e.scanForDamage(spaces, damage.bounds)
 			damage.isScanned = true
 		}
 		e.damage.mutex.Lock()
@@ -77,22 +77,22 @@ func (e *Engine) isolateSharedDamage() error {
 }
 
 // scanForDamage reads each group's keys within bounds. A failed read reports the damage of its group.
-func (e *Engine) scanForDamage(bounds pebble.KeyRange) {
-	spaces := keyspaceRange{decodeKeyspace(bounds.Start), decodeKeyspace(bounds.End)}
+func (e *Engine) scanForDamage(spaces keyspaceRange, bounds pebble.KeyRange) {
 	snapshot := e.acquireSnapshot()
 	if snapshot == nil {
 		return
 	}
 	defer snapshot.release()
 	for _, listed := range e.listByKeyspace() {
-		if !spaces.contains(listed.space) {
+		state := snapshot.findDatabase(listed.space)
+		if !spaces.contains(listed.space) || state == nil {
 			continue
 		}
 		lower, upper := keyspaceRange{listed.space, listed.space}.encodeBounds()
 		if listed.space == spaces.first {
 			lower = bounds.Start
 		}
-		iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: selectLowerKey(upper, bounds.End)})
+		iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: selectLowerKey(upper, bounds.End)})
 		if err == nil {
 			for isValid := iterator.First(); isValid && e.lifetime.Err() == nil; {
 				isValid = iterator.Next()

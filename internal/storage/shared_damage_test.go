@@ -103,7 +103,7 @@ func TestDamagedBlockOfASharedFileCostsOnlyItsGroups(t *testing.T) {
 			for id := base.GroupID(1); id <= 8; id++ {
 				requireNoError(t, writeRange(mustOpenGroup(t, engine, id), 0, keyCount, nil))
 			}
-			requireNoError(t, errors.Join(engine.Flush(), engine.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
+			requireNoError(t, errors.Join(engine.Flush(), engine.root.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
 			for id := base.GroupID(1); id <= 8; id++ {
 				requireNoError(t, mustOpenGroup(t, engine, id).GetDamage())
 				requireRecordCount(t, mustOpenGroup(t, engine, id), keyCount)

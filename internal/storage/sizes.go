@@ -36,8 +36,8 @@ type storedSizes struct {
 	hasLongKeys bool
 }
 
-func getKeyspaces(file *pebble.SSTableInfo) keyspaceRange {
-	return keyspaceRange{decodeKeyspace(file.Smallest.UserKey), decodeKeyspace(file.Largest.UserKey)}
+func (n databaseNumber) getKeyspaces(file *pebble.SSTableInfo) keyspaceRange {
+	return keyspaceRange{n.decodeKeyspace(file.Smallest.UserKey), n.decodeKeyspace(file.Largest.UserKey)}
 }
 
 // refreshSizes summarizes the sstables if they have changed. It does no I/O. The keyspaces that share a file
@@ -46,18 +46,30 @@ func (e *Engine) refreshSizes() error {
 	if e.areSizesCurrent.Swap(true) {
 		return nil
 	}
-	levels, err := e.database.SSTables()
+	sizes := &storedSizes{byKeyspace: map[keyspace]keyspaceSize{}}
+	for d := range e.yieldDatabases {
+		if err := d.addSizes(sizes, e.sizes.Load()); err != nil {
+			return err
+		}
+	}
+	e.sizes.Store(sizes)
+	storedBytesGauge.Set(float64(sizes.totalBytes))
+	return nil
+}
+
+// addSizes adds the sstables of the database to sizes. previous may be nil.
+func (d *database) addSizes(sizes, previous *storedSizes) error {
+	levels, err := d.SSTables()
 	if err != nil {
 		return err
 	}
-	previous, sizes := e.sizes.Load(), &storedSizes{byKeyspace: map[keyspace]keyspaceSize{}}
 	for level, files := range levels {
 		for _, file := range files {
 			sizes.totalBytes += int64(file.Size)
 			if file.TableStats.NumEntries == 0 {
-				e.areSizesCurrent.Store(false) // Pebble is still loading the statistics.
+				d.engine.areSizesCurrent.Store(false) // Pebble is still loading the statistics.
 			}
-			spaces := getKeyspaces(&file)
+			spaces := d.number.getKeyspaces(&file)
 			shareCount := int64(spaces.last-spaces.first) + 1
 			hasLongKeys := pebbleutil.HasLongKeys(file.TableStats.RawKeySize, file.TableStats.NumEntries)
 			for space := spaces.first; space <= spaces.last; space++ {
@@ -82,8 +94,6 @@ func (e *Engine) refreshSizes() error {
 			}
 		}
 	}
-	e.sizes.Store(sizes)
-	storedBytesGauge.Set(float64(sizes.totalBytes))
 	return nil
 }
 

@@ -19,33 +19,71 @@ const (
 	fileSetReleaseDelay = 50 * time.Millisecond
 )
 
-// sharedSnapshot is Pebble's state between two ingestions, which are its only changes. All views of
+// sharedSnapshot is the state of all databases between two ingestions, which are their only changes. All views of
 // that interval share it, so that opening a view takes no Pebble lock.
 type sharedSnapshot struct {
-	*pebble.Snapshot
 	engine     *Engine
 	number     uint64
 	references syncutil.ReferenceCount
+	databases  []databaseSnapshot
+}
+
+// databaseSnapshot is the part of a sharedSnapshot for one database.
+type databaseSnapshot struct {
+	*pebble.Snapshot
+	database *database
 	// files is nil from fileSetReleaseDelay after the next snapshot, so that a pin keeps no obsolete file.
 	files atomic.Pointer[pebbleutil.FileSet]
 }
 
+// findDatabase returns nil if the snapshot does not include the database of space.
+func (s *sharedSnapshot) findDatabase(space keyspace) *databaseSnapshot {
+	for index := range s.databases {
+		if s.databases[index].database.number == space.getDatabase() {
+			return &s.databases[index]
+		}
+	}
+	return nil
+}
+
+// getFiles returns the FileSet of the database of space, or nil.
+func (s *sharedSnapshot) getFiles(space keyspace) *pebbleutil.FileSet {
+	if state := s.findDatabase(space); state != nil {
+		return state.files.Load()
+	}
+	return nil
+}
+
+func (s *sharedSnapshot) releaseFiles() {
+	for index := range s.databases {
+		s.databases[index].files.Swap(nil).Release()
+	}
+}
+
 func (s *sharedSnapshot) release() {
 	if s != nil && s.references.Release() {
-		_ = s.Close() // Closing a snapshot cannot fail.
+		for index := range s.databases {
+			_ = s.databases[index].Close() // Closing a snapshot cannot fail.
+			s.databases[index].database.release()
+		}
 		s.engine.snapshotCount.Add(-1)
 	}
 }
 
-// newSnapshot returns Pebble's current state, for publishSnapshot. The caller holds ingestMutex.
+// newSnapshot returns the current state of the databases, for publishSnapshot. The caller holds ingestMutex.
 func (e *Engine) newSnapshot() *sharedSnapshot {
-	snapshot := &sharedSnapshot{Snapshot: e.database.NewSnapshot(), engine: e}
+	previous, snapshot := e.snapshot.Load(), &sharedSnapshot{engine: e, databases: make([]databaseSnapshot, len(e.listDatabases()))}
 	e.snapshotCount.Add(1)
 	snapshot.references.Acquire()
-	if previous := e.snapshot.Load(); previous != nil {
+	if previous != nil {
 		snapshot.number = previous.number + 1
-		if e.reads.hasReadWithin(fileSetTimeout) {
-			snapshot.files.Store(e.files.ListFiles(e.database, previous.files.Load()))
+	}
+	for index, d := range e.listDatabases() {
+		d.references.Acquire()
+		state := &snapshot.databases[index]
+		state.Snapshot, state.database = d.NewSnapshot(), d
+		if previous != nil && e.reads.hasReadWithin(fileSetTimeout) {
+			state.files.Store(d.files.ListFiles(d.DB, previous.getFiles(d.number.getKeyspace(0))))
 		}
 	}
 	e.areSizesCurrent.Store(false)
@@ -55,13 +93,12 @@ func (e *Engine) newSnapshot() *sharedSnapshot {
 // publishSnapshot makes new views use snapshot. The caller releases the result.
 func (e *Engine) publishSnapshot(snapshot *sharedSnapshot) (previous *sharedSnapshot) {
 	previous = e.snapshot.Swap(snapshot)
-	if previous == nil || previous.files.Load() == nil {
-		return previous
-	}
-	if releaseFiles := func() { previous.files.Swap(nil).Release() }; snapshot == nil {
-		releaseFiles()
-	} else {
-		time.AfterFunc(fileSetReleaseDelay, releaseFiles)
+	switch {
+	case previous == nil || previous.databases[0].files.Load() == nil:
+	case snapshot == nil:
+		previous.releaseFiles()
+	default:
+		time.AfterFunc(fileSetReleaseDelay, previous.releaseFiles)
 	}
 	return previous
 }
@@ -94,12 +131,13 @@ func (e *Engine) refreshFileSets() {
 }
 
 // noteCompactionEnd runs under Pebble's mutex. NewSnapshot takes that too, so the refresh sees the outputs.
-func (e *Engine) noteCompactionEnd(info pebble.CompactionInfo) {
+func (d *database) noteCompactionEnd(info pebble.CompactionInfo) {
+	e := d.engine
 	if info.Err != nil {
 		e.failedCompaction.Store(&info)
-		e.compactionScheduler.DelayRetry(damagedFileRetryInterval)
+		d.compactionScheduler.DelayRetry(damagedFileRetryInterval)
 	}
-	e.blockSizer.CompactionEnd()
+	d.blockSizer.CompactionEnd()
 	syncutil.Wake(e.fileSetWakeups)
 }
 
@@ -107,14 +145,14 @@ func (e *Engine) noteCompactionEnd(info pebble.CompactionInfo) {
 func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, result pebbleutil.LookupResult, err error) {
 	start := time.Now()
 	key = space.encodeKey(sectionRecords, key)
-	value, result = s.files.Load().Get(key)
+	value, result = s.getFiles(space).Get(key)
 	if result == pebbleutil.LookupUnknown {
 		releaseMemory := s.engine.files.ReserveReadMemory(s.engine.estimateLargeValueBytes(space))
-		value, result, err = s.getFromPebble(key)
+		value, result, err = s.findDatabase(space).getFromPebble(key)
 		releaseMemory()
 	}
 	s.engine.reads.record(start, len(value))
-	if s.files.Load() == nil && s == s.engine.snapshot.Load() {
+	if s.getFiles(space) == nil && s == s.engine.snapshot.Load() {
 		syncutil.Wake(s.engine.fileSetWakeups)
 	}
 	if err := s.checkRead(space, err); err != nil {
@@ -123,7 +161,7 @@ func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, re
 	return value, result, nil
 }
 
-func (s *sharedSnapshot) getFromPebble(key []byte) ([]byte, pebbleutil.LookupResult, error) {
+func (s *databaseSnapshot) getFromPebble(key []byte) ([]byte, pebbleutil.LookupResult, error) {
 	value, closer, err := s.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, pebbleutil.LookupAbsent, nil

@@ -35,6 +35,8 @@ func (e *Engine) getStagedPath(number uint64) string {
 // stagedFiles writes ascending Pebble keys to sstables in the staging directory.
 type stagedFiles struct {
 	engine *Engine
+	// database selects the existing files from which the block sizes of a keyspace follow.
+	database databaseNumber
 	// isBulkLoad makes the files leave the page cache, where they would displace the live data.
 	isBulkLoad bool
 	// minWritebackBytes is that of pacedFile.
@@ -90,7 +92,7 @@ func (s *stagedFiles) prepareWriter(key []byte, valueBytes int) error {
 	for len(s.partEnds) > 0 && bytes.Compare(key, s.partEnds[0]) > 0 {
 		s.partEnds, s.endBytes = s.partEnds[1:], 0
 	}
-	space := decodeKeyspace(key)
+	space := s.database.decodeKeyspace(key)
 	s.observeKey(space, key)
 	if (s.addedBytes >= s.endBytes || space >= s.boundary) && bytes.Compare(key, s.deletionEnd) >= 0 {
 		if err := s.finishFile(); err != nil {
@@ -119,7 +121,7 @@ func (s *stagedFiles) createFile(space keyspace) error {
 	if e.sizes.Load().byKeyspace[space].hasLongKeys {
 		s.longKeySpace = space
 	}
-	options, sizes := e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat()), selectBlockSizes(s.longKeySpace == space)
+	options, sizes := e.pebbleOptions.MakeWriterOptions(0, e.root.TableFormat()), selectBlockSizes(s.longKeySpace == space)
 	options.BlockSize, options.IndexBlockSize = sizes.DataBytes, sizes.IndexBytes
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), options)
 	s.startBytes, s.longKeyBytes = s.addedBytes, 0
@@ -159,9 +161,9 @@ func (s *stagedFiles) listPaths() (paths []string) {
 	return paths
 }
 
-// ingest atomically and durably adds the files of all outputs to the database. The files of runs, which
+// ingest atomically and durably adds the files of all outputs to the database of space. The files of runs, which
 // are among them, stay in the change log. After a success, it calls publish to make groups refer to runs.
-func (e *Engine) ingest(outputs []*stagedFiles, runs []changeRun, publish func()) error {
+func (e *Engine) ingest(space keyspace, outputs []*stagedFiles, runs []changeRun, publish func()) error {
 	var paths []string
 	for _, files := range outputs {
 		if err := files.finishFile(); err != nil {
@@ -172,7 +174,7 @@ func (e *Engine) ingest(outputs []*stagedFiles, runs []changeRun, publish func()
 	linked, err := e.linkRuns(runs)
 	defer linked.release()
 	if err == nil && len(paths) > 0 {
-		err = e.database.Ingest(context.Background(), paths)
+		err = e.useDatabase(space, func(d *database) error { return d.Ingest(context.Background(), paths) })
 	}
 	if err != nil {
 		return markCorruption(err)

@@ -6,6 +6,7 @@ package pebbleutil
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,27 +30,44 @@ const (
 	LookupFound
 )
 
-// FileCache opens the sstables of one database for its FileSets, which share Pebble's block cache.
+// FileCache opens sstables, whose readers share Pebble's block cache. Only a result of AddDatabase has FileSets.
 type FileCache struct {
-	fileSystem    vfs.FS
+	*sharedFileCache
 	directory     string
-	options       *pebble.Options
 	readerOptions sstable.ReaderOptions
-	policy        *FilterPolicy
+}
+
+// sharedFileCache has the limits and the counters that the FileCaches of all databases share.
+type sharedFileCache struct {
+	fileSystem vfs.FS
+	options    *pebble.Options
+	policy     *FilterPolicy
 	// filterLoads has an element for each filter that is being loaded in the background.
 	filterLoads chan struct{}
 	// largeReads bounds the memory of concurrent reads of large blocks.
 	largeReads *memory.Account
 
 	setCount, openFileCount, filterBytes atomic.Int64
+
+	mutex  sync.Mutex
+	caches []*FileCache
 }
 
-// NewFileCache returns the cache of the database that was opened in directory with options, which have a FilterPolicy.
-func NewFileCache(fileSystem vfs.FS, directory string, options *pebble.Options) *FileCache {
-	cache := &FileCache{fileSystem: fileSystem, directory: directory, options: options, readerOptions: options.MakeReaderOptions()}
-	cache.readerOptions.CacheOpts.CacheHandle = options.Cache.NewHandle()
-	cache.policy, cache.filterLoads = options.Levels[0].FilterPolicy.(*FilterPolicy), make(chan struct{}, maxFilterLoadCount)
-	cache.largeReads = memory.NewAccount(options.Cache.MaxSize() / 3)
+// NewFileCache returns a cache for the databases that are opened with options, which have a FilterPolicy.
+func NewFileCache(fileSystem vfs.FS, options *pebble.Options) *FileCache {
+	shared := &sharedFileCache{fileSystem: fileSystem, options: options}
+	shared.policy, shared.filterLoads = options.Levels[0].FilterPolicy.(*FilterPolicy), make(chan struct{}, maxFilterLoadCount)
+	shared.largeReads = memory.NewAccount(options.Cache.MaxSize() / 3)
+	return shared.AddDatabase("")
+}
+
+// AddDatabase returns the cache of the database in directory, whose file numbers are its own.
+func (c *sharedFileCache) AddDatabase(directory string) *FileCache {
+	cache := &FileCache{sharedFileCache: c, directory: directory, readerOptions: c.options.MakeReaderOptions()}
+	cache.readerOptions.CacheOpts.CacheHandle = c.options.Cache.NewHandle()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.caches = append(c.caches, cache)
 	return cache
 }
 
@@ -61,8 +79,14 @@ func (c *FileCache) IsInUse() bool {
 // GetFilterBytes returns the memory of the loaded Bloom filters.
 func (c *FileCache) GetFilterBytes() int64 { return c.filterBytes.Load() }
 
-// Close is called once the cache is not in use.
-func (c *FileCache) Close() { c.readerOptions.CacheOpts.CacheHandle.Close() }
+// Close closes the caches of all databases, once they are not in use.
+func (c *FileCache) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cache := range c.caches {
+		cache.readerOptions.CacheOpts.CacheHandle.Close()
+	}
+}
 
 // GetPath returns the path of the file that stores info.
 func (c *FileCache) GetPath(info *pebble.SSTableInfo) string {

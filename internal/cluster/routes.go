@@ -48,6 +48,9 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 	handleRoute(m, server, health.ListShardsRoute, func(_ context.Context, c *Coordinator, _ admin.Empty) ([]health.ShardStatus, error) {
 		return c.ListShards(), c.Confirm()
 	})
+	handleRoute(m, server, health.LoadRoute, func(_ context.Context, c *Coordinator, _ admin.Empty) (health.LoadSummary, error) {
+		return c.SummarizeLoad(), c.Confirm()
+	})
 	handleRoute(m, server, membership.FinalizeRoute, func(ctx context.Context, c *Coordinator, request membership.FinalizeRequest) (admin.Empty, error) {
 		return admin.Empty{}, m.finalizeUpgrade(ctx, c, request.ClusterVersion)
 	})

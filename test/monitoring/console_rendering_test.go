@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,7 +41,11 @@ func buildResponses() map[string]string {
 	}
 	const attemptFields = `"start_time": "2028-01-01T00:00:00Z", "coordinator": 1, "shard_count": 16384, "exported_shard_count": 0, "uploaded_bytes": 0`
 	return map[string]string{
-		"/v1/latency":        `{"time": "2028-01-01T00:00:10Z", "sampled_node_count": 16, "points": []}`,
+		"/v1/latency": `{"time": "2028-01-01T00:00:10Z", "sampled_node_count": 16, "points": []}`,
+		"/v1/load": `{"mean_cpu_cores": 2, "nodes": [{"id": 7, "cpu_cores": 3.9, "core_count": 4, "is_saturated": true, "writes_per_second": 9000}],
+			"shards": [{"id": 99, "leader": 7, "writes_per_second": 8100}]}`,
+		"/v1/hot-keys": fmt.Sprintf(`{"keys": [{"key": %q, "shard": 99, "writes_per_second": 8000}], "missing_nodes": [51],
+			"users": [{"user": "loyalty", "commands_per_second": 20, "scanned_keys_per_second": 150000}]}`, markup+strings.Repeat("x", 100)),
 		"/v1/snapshots/list": "[" + strings.Join(snapshots, ",") + "]",
 		"/v1/status": fmt.Sprintf(`{"cluster_id": %q, "coordinator": 1, "replication_factor": 3, "shard_count": 16384, "unavailable_shard_count": 0,
 			"under_replicated_shard_count": 147, "moving_shard_count": 147, "nodes": [%s], "writes": {"paused": true, "reason": %[1]q},
@@ -60,8 +65,15 @@ func TestConsoleRendersALargeCluster(t *testing.T) {
 	t.Parallel()
 	server := admin.NewServer(admin.Options{})
 	console.HandleFiles(server)
+	var lacksReadRole atomic.Bool
 	for path, response := range buildResponses() {
-		server.HandleHTTP("GET "+path, auth.RoleAny, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, response) }))
+		server.HandleHTTP("GET "+path, auth.RoleAny, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			if path == "/v1/hot-keys" && lacksReadRole.Load() {
+				writer.WriteHeader(http.StatusForbidden)
+				return
+			}
+			_, _ = io.WriteString(writer, response)
+		}))
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -77,8 +89,9 @@ func TestConsoleRendersALargeCluster(t *testing.T) {
 	page.waitUntil(`/Writes are paused.*Clients get LOADING.*20 of the 49 replicas.*Missed snapshot/s.test(getText("#activity"))`)
 	page.waitUntil(`getText("#attempt-deleted").includes("DELETED") && getText("#snapshot-count").includes("200 of 17,520")`)
 	page.waitUntil(`getText("#timeline").includes("Waiting for node 701") && !/node\s55/.test(getText("#timeline"))`)
+	page.waitUntil(`/7 \(saturated\).*1.95×/.test(getText("#busiest-nodes")) && /loyalty.*150,000/.test(getText("#busiest-users")) && getText("#busiest-shards").includes("8,100")`)
 	page.click("#attempt-failed", "")
-	page.waitUntil(fmt.Sprintf(`["#timeline", "#cluster", "#activity"].every((selector) => getText(selector).includes(%q)) && count("#injected") === 0`, markup))
+	page.waitUntil(fmt.Sprintf(`["#timeline", "#cluster", "#activity", "#busiest-keys"].every((selector) => getText(selector).includes(%q)) && count("#injected") === 0`, markup))
 	page.waitUntil(`[...document.querySelectorAll(".scroll, #timeline")].every((element) => element.scrollWidth <= element.clientWidth)`)
 
 	page.clickAcrossRefresh("node-1000")
@@ -91,6 +104,12 @@ func TestConsoleRendersALargeCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	page.waitUntil(`count("#snapshots tbody tr") === 1 && getText("#snapshots a").includes("-000028-")`)
+
+	lacksReadRole.Store(true)
+	if err := chromedp.Do(page.ctx, chromedp.Reload()); err != nil {
+		t.Fatal(err)
+	}
+	page.waitUntil(`getText("#busiest-keys").includes("role read") && count("#busiest-keys td") === 0 && count(".node") === 1000 && count("#error[hidden]") === 1`)
 
 	_ = server.Close()
 	page.waitUntil(`/data from \d{4}-\d\d-\d\d [\d:]+ UTC/.test(getText("#error")) && count('#error a[href^="http://db1.invalid:7002/"]') === 1`)

@@ -30,6 +30,7 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 		writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
 				client.Set(ctx, fmt.Sprintf("acct:%d:%d", writer, index), index, 0)
+				client.Incr(ctx, "merchant")
 			}
 		})
 	}
@@ -63,6 +64,7 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	page.click("#latency circle.failed", attempts[index].ID)
 	page.waitUntil(fmt.Sprintf(`getText("#timeline").includes("aborted: node %d") && count("#timeline .reason") === 1`, slow.ID()))
 	page.waitUntil(`count(".node.up") === 6 && count("#error[hidden]") === 1`)
+	page.waitUntil(`getText("#busiest-keys td") === "merchant" && getText("#busiest-users td") === "anonymous" && count("#busiest-nodes tbody tr") === 5`)
 	page.saveScreenshot("console.png")
 
 	stopWriters()

@@ -26,7 +26,7 @@ const (
 const (
 	replicaWriteCost = 2
 	leaderWriteCost  = 2.5
-	scannedKeyCost   = 0.1
+	ScannedKeyCost   = 0.1
 )
 
 // ShardLoad is the recent request rate of one shard, or the sum over several.
@@ -44,7 +44,7 @@ func (l ShardLoad) EstimateCost() placement.ShardCost {
 	writeRate := float64(l.WritesPerSecond)
 	return placement.ShardCost{
 		Replica: replicaWriteCost * writeRate,
-		Leader:  leaderWriteCost*writeRate + float64(l.ReadsPerSecond) + scannedKeyCost*float64(l.ScannedKeysPerSecond),
+		Leader:  leaderWriteCost*writeRate + float64(l.ReadsPerSecond) + ScannedKeyCost*float64(l.ScannedKeysPerSecond),
 	}
 }
 

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"golang.org/x/sys/cpu"
+
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -48,6 +50,11 @@ type command struct {
 	handle      handleFunc
 	inMulti     multiBehavior
 	subcommands []*command
+
+	// The padding keeps the updates of statistics off the cache lines that each request reads.
+	_          cpu.CacheLinePad
+	statistics commandStatistics
+	_          cpu.CacheLinePad
 }
 
 func newKeyCommand(name string, arity int, keys keyLayout, code kv.Code, parse parseFunc) *command {

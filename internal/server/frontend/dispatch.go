@@ -107,6 +107,9 @@ func (c *connection) dispatch(arguments [][]byte) {
 			call.setError(err)
 		}
 	}
+	if c.user != nil {
+		c.server.load.sampleCommand(call, c.getUserName())
+	}
 	c.enqueue(call)
 }
 

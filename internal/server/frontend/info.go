@@ -22,25 +22,35 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 	if server.router.isAttached.Load() {
 		loading = 0
 	}
-	sections := [][2]string{
-		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:stillpoint\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\nnode_id:%d\n",
+	newFormatter := func(format string, values ...any) func() string {
+		return func() string { return fmt.Sprintf(format, values...) }
+	}
+	sections := []struct {
+		name   string
+		format func() string
+	}{
+		{"Server", newFormatter("redis_version:%s\nserver_name:stillpoint\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\nnode_id:%d\n",
 			protocolLevel, os.Getpid(), int(time.Since(server.startTime).Seconds()), server.Membership.GetID())},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.CountConnections(), server.Limits.MaxConnectionCount)},
-		{"Memory", fmt.Sprintf("mem_clients_normal:%d\n", server.Memory.GetUsedBytes())},
-		{"Persistence", fmt.Sprintf("loading:%d\n", loading)},
-		{"Replication", "role:master\n"},
-		{"CPU", fmt.Sprintf("used_cpu_sys:%.6f\nused_cpu_user:%.6f\n",
+		{"Clients", newFormatter("connected_clients:%d\nmaxclients:%d\nblocked_clients:0\n", server.CountConnections(), server.Limits.MaxConnectionCount)},
+		{"Memory", server.formatMemorySection},
+		{"Persistence", newFormatter("loading:%d\n", loading)},
+		{"Stats", server.formatStatsSection},
+		{"Replication", newFormatter("role:master\nconnected_slaves:0\n")},
+		{"CPU", newFormatter("used_cpu_sys:%.6f\nused_cpu_user:%.6f\n",
 			time.Duration(usage.Stime.Nano()).Seconds(), time.Duration(usage.Utime.Nano()).Seconds())},
-		{"Cluster", "cluster_enabled:1\n"},
+		{"Commandstats", formatCommandSection},
+		{"Cluster", newFormatter("cluster_enabled:1\n")},
+		{"Keyspace", server.formatKeyspaceSection},
 	}
 	isRequested := func(name string) bool {
 		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return bytes.EqualFold(argument, []byte(name)) })
 	}
-	includesAll := len(arguments) == 1 || isRequested("all") || isRequested("default") || isRequested("everything")
+	includesAll, includesDefault := isRequested("all") || isRequested("everything"), len(arguments) == 1 || isRequested("default")
 	var texts []string
 	for _, section := range sections {
-		if includesAll || isRequested(section[0]) {
-			texts = append(texts, "# "+section[0]+"\n"+section[1])
+		isIncludedByDefault := includesDefault && section.name != "Commandstats"
+		if includesAll || isIncludedByDefault || isRequested(section.name) {
+			texts = append(texts, "# "+section.name+"\n"+section.format())
 		}
 	}
 	call.reply = resp.AppendVerbatimString(call.reply, c.version, strings.ReplaceAll(strings.Join(texts, "\n"), "\n", "\r\n"))

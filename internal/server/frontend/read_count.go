@@ -16,6 +16,7 @@ func (c *connection) countRead(byteCount, bufferBytes int) {
 		c.readCount.Store(c.totalReadBytes + 1)
 	}
 	c.totalReadBytes += uint64(byteCount)
+	inputBytes.Add(int64(byteCount))
 }
 
 // countedSocket counts the reads below TLS, which returns one record however many have arrived.

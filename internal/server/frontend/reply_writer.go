@@ -37,6 +37,7 @@ type replyWriter struct {
 	// Calls of one socket read share an arrival time, so metrics are updated once per run of them.
 	arrivalTime time.Time
 	callCounts  [commandTypeCount]int
+	statistics  pendingStatistics
 }
 
 // run returns when the pipeline is closed and empty. After a write error it discards replies.
@@ -116,6 +117,7 @@ func (w *replyWriter) writeBytes(data []byte) {
 			c.abort()
 		}
 		c.writeStall.stop()
+		outputBytes.Add(int64(len(chunk)))
 	}
 }
 
@@ -210,6 +212,11 @@ func (w *replyWriter) countCall(call *call) {
 		w.updateMetrics()
 		w.arrivalTime = call.arrivalTime
 	}
+	w.statistics.addCall(call)
+	if call.prefixScan != nil && !call.hasFailed() {
+		session := w.connection.getPublishedSession()
+		w.connection.server.load.sampleScan(call.arrivalTime, session.getUserName(), call.summary.getKey(), true, len(call.request.Replies[0].Elements)/2)
+	}
 	switch {
 	case call.kind == callLocal:
 		w.callCounts[typeOther]++
@@ -235,6 +242,7 @@ func (w *replyWriter) updateMetrics() {
 		}
 	}
 	clear(w.callCounts[:])
+	w.statistics.publish(w.arrivalTime)
 }
 
 func (w *replyWriter) appendReply(version resp.Version, reply *kv.Reply) {

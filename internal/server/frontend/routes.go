@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -19,28 +20,34 @@ import (
 const (
 	// peerCallTimeout bounds a call to all nodes.
 	peerCallTimeout = 3 * time.Second
-	// MaxHotKeyCount is the number of keys in the response of ListHotKeysRoute.
-	MaxHotKeyCount = 200
+	// The nodes together list about totalListedKeyCount keys, but each at least minListedKeyCount.
+	totalListedKeyCount, minListedKeyCount = 6400, 32
 )
 
 // HotKeys is the response of ListHotKeysRoute.
 type HotKeys struct {
-	// Keys is in descending order of load.
-	Keys []KeyLoad `json:"keys"`
-	// MissingNodes did not answer, so Keys lacks the commands that they received.
+	ClientLoad
+	// MissingNodes did not answer, so the rates lack the commands that they received.
 	MissingNodes []base.NodeID `json:"missing_nodes"`
 }
 
-// ListHotKeysRoute returns the keys that the most commands of the whole cluster have recently named.
+// ListHotKeysRoute returns the busiest keys and users of the whole cluster.
 var ListHotKeysRoute = admin.Route[admin.Empty, HotKeys]{Method: http.MethodGet, Path: "/v1/hot-keys", Role: auth.RoleRead}
 
+var listLoadMethod = transport.Method[int, ClientLoad]{Name: "frontend.list_load"}
+
+// listHotKeysMethod replaces listLoadMethod without base.FeatureLoadPlacement.
 var listHotKeysMethod = transport.Method[int, []KeyLoad]{Name: "frontend.list_hot_keys"}
 
 // HandleRoutes serves the admin routes of this package, and the calls of other nodes. Call it after Attach.
 func (s *Server) HandleRoutes(adminServer *admin.Server, member *cluster.Member) {
 	handleMemberCalls(s, scanKeysMethod, func(_ context.Context, scan kv.KeyScan) (kv.KeyPage, error) { return s.store.ScanKeys(scan) })
 	handleMemberCalls(s, listHotKeysMethod, func(_ context.Context, count int) ([]KeyLoad, error) {
-		return s.load.listHotKeys(count, s.Membership.GetTopology().GetShardCount()), nil
+		keys := s.load.listLoad(count, s.Membership.GetTopology().GetShardCount()).Keys
+		return slices.DeleteFunc(keys, func(key KeyLoad) bool { return key.ScannedKeysPerSecond != 0 }), nil
+	})
+	handleMemberCalls(s, listLoadMethod, func(_ context.Context, count int) (ClientLoad, error) {
+		return s.load.listLoad(count, s.Membership.GetTopology().GetShardCount()), nil
 	})
 	handleMemberCalls(s, saveTopologyMethod, func(ctx context.Context, version uint64) (struct{}, error) {
 		return struct{}{}, saveTopology(ctx, member, version)
@@ -48,11 +55,19 @@ func (s *Server) HandleRoutes(adminServer *admin.Server, member *cluster.Member)
 	SetWritePauseRoute.Handle(adminServer, func(ctx context.Context, pause WritePause) (WritePauseResult, error) {
 		return s.setWritePause(ctx, member.GetCoordinator(), pause)
 	})
-	// The node of a TXN's id counts its keys, so the load of one key is spread over all nodes.
-	ListHotKeysRoute.Handle(adminServer, func(ctx context.Context, _ admin.Empty) (HotKeys, error) {
-		loads, failedNodes := callAllNodes(ctx, s, listHotKeysMethod, MaxHotKeyCount)
-		return HotKeys{Keys: mergeKeyLoads(slices.Concat(loads...), MaxHotKeyCount), MissingNodes: failedNodes}, nil
-	})
+	ListHotKeysRoute.Handle(adminServer, func(ctx context.Context, _ admin.Empty) (HotKeys, error) { return s.collectHotKeys(ctx), nil })
+}
+
+// collectHotKeys asks every node, because the node of a TXN's id counts its keys.
+func (s *Server) collectHotKeys(ctx context.Context) HotKeys {
+	current := s.Membership.GetTopology()
+	count := min(max(totalListedKeyCount/len(current.Nodes), minListedKeyCount), health.MaxListedLoadCount)
+	if !current.ClusterVersion.Supports(base.FeatureLoadPlacement) {
+		keys, failedNodes := callAllNodes(ctx, s, listHotKeysMethod, count)
+		return HotKeys{mergeClientLoads([]ClientLoad{{Keys: slices.Concat(keys...)}}, health.MaxListedLoadCount), failedNodes}
+	}
+	loads, failedNodes := callAllNodes(ctx, s, listLoadMethod, count)
+	return HotKeys{mergeClientLoads(loads, health.MaxListedLoadCount), failedNodes}
 }
 
 func handleMemberCalls[Request, Response any](s *Server, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {

@@ -168,6 +168,8 @@ func (c *connection) scanPage(current *topology.Topology, scan kv.KeyScan, findS
 	}
 	defer c.addMemory(-reservedBytes)
 	page, err := c.server.scanNode(pageSource, scan)
+	// The count of visited keys is unknown for a page from another node.
+	c.server.load.sampleScan(c.arrivalTime, c.getUserName(), scan.Pattern, false, max(page.VisitedCount, len(page.Keys)))
 	if page.Next.Slot >= groupsEnd {
 		page.Next.Slot = slot
 	}

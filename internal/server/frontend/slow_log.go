@@ -33,11 +33,14 @@ func (s *requestSummary) set(command *command, arguments [][]byte) {
 	}
 }
 
+// getKey returns the first key, truncated to maxSummaryKeyBytes.
+func (s *requestSummary) getKey() []byte { return s.key[:min(s.keyLength, maxSummaryKeyBytes)] }
+
 // listArguments abbreviates the request in the way that Valkey does.
 func (s *requestSummary) listArguments() []string {
 	arguments := strings.Split(strings.ToUpper(s.command.name), "|")
 	if s.command.keys.first > 0 {
-		key := string(s.key[:min(s.keyLength, maxSummaryKeyBytes)])
+		key := string(s.getKey())
 		if s.keyLength > maxSummaryKeyBytes {
 			key += fmt.Sprintf("... (%d more bytes)", s.keyLength-maxSummaryKeyBytes)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // redirectDuration is how long a stopping node keeps redirecting its clients. Some clients reload
@@ -24,6 +25,12 @@ func (n *Node) listenForClients() {
 	n.Frontend = frontend.NewServer(frontend.Config{
 		Membership: n.Member, Transport: n.Transport, FileSystem: n.Environment.FileSystem, CoveragePath: n.Directory.GetPath("scan-coverage"),
 		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
+	})
+	n.Frontend.SetInfoSource(frontend.InfoSource{
+		MemoryBytes: n.Config.MemoryBytes,
+		EstimateKeys: func(ctx context.Context, generation base.Generation, sampleBytes int64) (kv.KeyEstimate, error) {
+			return n.Store.EstimateKeys(ctx, generation, sampleBytes)
+		},
 	})
 	n.reportClientState()
 	go n.Frontend.Serve(n.ClientListener)

@@ -42,12 +42,15 @@ type KeyPage struct {
 	Keys [][]byte
 	// Next is the first position that the scan did not examine.
 	Next ScanPosition
+	// VisitedCount includes the keys that do not match.
+	VisitedCount int `json:"-"`
 }
 
 // keyCollector holds the state of one call of ScanKeys.
 type keyCollector struct {
 	pattern        []byte
 	remainingCount int
+	visitedCount   int
 	cost           int
 	keys           [][]byte
 	// keyBytes backs keys, to save an allocation for each.
@@ -59,6 +62,7 @@ func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) boo
 		return false
 	}
 	c.remainingCount--
+	c.visitedCount++
 	c.cost += len(key) + len(value.Data)
 	if !isExpired && (c.pattern == nil || matchPattern(c.pattern, key, &c.cost)) {
 		start := len(c.keyBytes)
@@ -99,7 +103,7 @@ func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 	if err := s.confirmTerms(confirmations); err != nil {
 		return KeyPage{}, err
 	}
-	return KeyPage{Keys: collector.keys, Next: next}, nil
+	return KeyPage{Keys: collector.keys, Next: next, VisitedCount: collector.visitedCount}, nil
 }
 
 // computeTombstoneLimit lets the shards of a page after the first skip as many deleted records together as the first.

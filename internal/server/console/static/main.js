@@ -1,6 +1,7 @@
 import { renderActivity } from "./activity.js";
 import { createElement, formatDateTime, updateContent } from "./dom.js";
 import { renderLatency } from "./latency.js";
+import { renderClientLoad, renderClusterLoad } from "./load.js";
 import { createConsoleLink, renderNodes } from "./nodes.js";
 import { getSelection, setSelection } from "./selection.js";
 import { renderSnapshotList } from "./snapshot_list.js";
@@ -8,6 +9,8 @@ import { renderHistory, renderTimeline } from "./snapshots.js";
 import { renderSummary } from "./summary.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
+// Each request for the hot keys calls every node.
+const HOT_KEYS_INTERVAL_MILLIS_PER_NODE = 25;
 const REQUEST_TIMEOUT_MILLIS = 8000;
 const MAX_LINKED_NODE_COUNT = 6;
 
@@ -16,6 +19,8 @@ const sources = {
   status: { path: "v1/status", elementIDs: ["activity", "summary", "nodes", "node-details"] },
   attempts: { path: "v1/snapshots/history", elementIDs: ["history", "timeline"] },
   latency: { path: "v1/latency", elementIDs: ["latency"] },
+  load: { path: "v1/load", elementIDs: ["busiest-nodes", "busiest-shards"] },
+  hotKeys: { path: "v1/hot-keys", elementIDs: ["busiest-keys", "busiest-users"], isForbidden: false },
   snapshots: { path: "v1/snapshots/list", elementIDs: ["snapshots"], version: null, deletedIDs: new Set() },
 };
 const search = document.getElementById("search");
@@ -49,6 +54,8 @@ function renderPage() {
     updateContent("refresh-time", `as of ${formatDateTime(sources.status.refreshTime)} UTC`);
   }
   if (latency) renderLatency(latency, attempts);
+  if (sources.load.data) renderClusterLoad(sources.load.data);
+  renderClientLoad(sources.hotKeys);
   if (snapshots) renderSnapshotList(snapshots, selectedID);
   if (sources.attempts.data) {
     renderHistory(attempts, selectedID);
@@ -62,6 +69,10 @@ async function refreshSource(source) {
   try {
     // location.origin omits credentials typed into the address bar, which fetch would reject.
     const response = await fetch(new URL(source.path, location.origin + location.pathname), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    if (source === sources.hotKeys && response.status === 403) {
+      Object.assign(source, { isForbidden: true, error: null });
+      return;
+    }
     if (!response.ok) throw new Error((await response.json().catch(() => ({}))).error ?? `${source.path}: HTTP status ${response.status}`);
     Object.assign(source, { data: (await response.json()) ?? [], error: null, refreshTime: Date.now() });
   } catch (error) {
@@ -86,7 +97,9 @@ async function refreshSnapshots(source) {
 
 async function pollSource(source) {
   if (!document.hidden) await (source === sources.snapshots ? refreshSnapshots : refreshSource)(source);
-  setTimeout(pollSource, POLL_INTERVAL_MILLIS, source);
+  const scaledInterval = source === sources.hotKeys ? HOT_KEYS_INTERVAL_MILLIS_PER_NODE * (sources.status.data?.nodes.length ?? 0) : 0;
+  // Each refusal adds a line to the audit log.
+  if (!source.isForbidden) setTimeout(pollSource, Math.max(POLL_INTERVAL_MILLIS, scaledInterval), source);
   renderPage();
 }
 

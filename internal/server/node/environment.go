@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -28,6 +30,8 @@ type Environment struct {
 	// Metrics receives the collectors that read this server's state. Counters belong to the process.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
+	// GetCPUTime returns the processor time that the server has used.
+	GetCPUTime func() time.Duration
 	// OwnsProcess lets the server tune the Go runtime to its memory budget.
 	OwnsProcess bool
 }
@@ -44,6 +48,7 @@ func NewSystemEnvironment() Environment {
 		Seed:                      rand.Uint64(),
 		Metrics:                   prometheus.DefaultRegisterer,
 		Logger:                    slog.Default(),
+		GetCPUTime:                base.GetProcessCPUTime,
 		OwnsProcess:               true,
 	}
 }

@@ -65,9 +65,8 @@ func (n *Node) reportClientState() {
 	n.AddStatusSection("writes", func(context.Context, *cluster.Coordinator) (json.RawMessage, error) {
 		return json.Marshal(n.Frontend.GetWritePause())
 	})
-	source := health.LoadSource{GetRequestCounts: func(group base.GroupID) (int64, int64, int64) { return n.Store.GetRequestCounts(group) }}
-	if n.Environment.OwnsProcess {
-		source.GetCPUTime = base.GetProcessCPUTime
-	}
-	n.Member.SetLoadSource(source)
+	n.Member.SetLoadSource(health.LoadSource{
+		GetRequestCounts: func(group base.GroupID) (int64, int64, int64) { return n.Store.GetRequestCounts(group) },
+		GetCPUTime:       n.Environment.GetCPUTime,
+	})
 }

@@ -50,6 +50,7 @@ var actions = []action{
 	{"scrub", kindCommand, scrubRepository},
 	{"settings", kindCommand, changeSettings},
 	{"move-shard", kindCommand, moveShard},
+	{"hot-spot", kindCommand, createHotSpot},
 	{"drain", kindCommand, drainNode},
 	{"replace-node", kindCommand, replaceNode},
 	{"pause-writes", kindCommand, pauseWrites},

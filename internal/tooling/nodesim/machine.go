@@ -29,6 +29,8 @@ type machine struct {
 	host string
 	// isClaimed is set while an action stops or starts the server.
 	isClaimed atomic.Bool
+	// cpuNanos is the CPU time that the server reports. Only actions add to it.
+	cpuNanos atomic.Int64
 
 	mutex   sync.Mutex
 	config  node.Config
@@ -66,6 +68,7 @@ func (m *machine) startLocked() {
 		OpenRepositoryDriver:      p.store.OpenDriver,
 		CreateRepositoryDirectory: func(string) error { return nil },
 		Seed:                      s.Seed<<32 + m.site.startCount.Add(1),
+		GetCPUTime:                func() time.Duration { return time.Duration(m.cpuNanos.Load()) },
 		Metrics:                   prometheus.NewRegistry(),
 		Logger:                    slog.New(leveledHandler{s.Trace.With("host", m.host).Handler(), &p.logLevel}),
 	}

@@ -21,6 +21,7 @@ import sys
 import zstandard
 
 SLOT_COUNT = 16384
+STAGED_INDEX = 1
 MAX_FRAME_BYTES = 256 << 20
 ID_PATTERN = r"[0-9a-z]{1,64}-[0-9]{6,}(-[0-9a-z]{8})?"
 NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z._-]{0,99}"
@@ -206,7 +207,7 @@ def read_format_1_chains(repository, manifest):
     bases, shards = read_format_1_table(repository, manifest["id"], bytes.fromhex(manifest["shard_table_hash"]))
     require(len(shards) == manifest["shard_count"], "the shard table and the manifest differ in shard count")
     tables = [shards] + [read_format_1_table(repository, base_id, base_hash)[1] for base_id, _, base_hash in bases]
-    return [(build_format_1_chain(tables, shard_index), 0) for shard_index in range(len(shards))]
+    return [(build_format_1_chain(tables, shard_index), 0, False) for shard_index in range(len(shards))]
 
 
 def reduce_chain(pieces):
@@ -218,9 +219,10 @@ def reduce_chain(pieces):
 
 
 def read_chains(repository, manifest):
-    """Returns the chain of each shard, and the clock in its newest entry."""
+    """Returns the chain of each shard, the clock in its newest entry, and whether it inherits its base."""
     clocks = [0] * manifest["shard_count"]
-    chains, applied_indexes = [[] for _ in range(manifest["shard_count"])], [0] * manifest["shard_count"]
+    chains, applied_indexes = [[] for _ in range(manifest["shard_count"])], [STAGED_INDEX if "parent" in manifest else 0] * manifest["shard_count"]
+    inherits_base = ["parent" in manifest] * manifest["shard_count"]
     for table in manifest["tables"]:
         location = Piece(None, 0, table["size"], table["root_length"], bytes.fromhex(table["root_hash"]), 0, 0)
         entries = [Decoder(value) for _, value in read_piece(read_object(repository, table["id"], table["name"]), location)]
@@ -230,12 +232,13 @@ def read_chains(repository, manifest):
             require(shard_id == index + 1 and after_index <= applied_indexes[index], f"the chain of shard {index + 1} has a gap")
             applied_indexes[index] = applied_index
             if after_index == 0:
-                chains[index].clear()
+                chains[index], inherits_base[index] = [], False
             for _ in range(entry.read_uvarint()):
                 pack = read_pack_fields(entry)
                 entry.read_uvarint()  # header bytes
                 chains[index].append(read_piece_fields(entry, pack)._replace(after_index=entry.read_uvarints(2)[0]))
-    return [(reduce_chain(pieces), clock) for pieces, clock in zip(chains, clocks)]
+    inherits_base = [inherits and all(piece.after_index for piece in pieces) for pieces, inherits in zip(chains, inherits_base)]
+    return list(zip(map(reduce_chain, chains), clocks, inherits_base))
 
 
 def read_shards(repository, manifest, identity_path):
@@ -249,11 +252,23 @@ def read_shards(repository, manifest, identity_path):
         require(identity_path, f"pack {snapshot_id}/{name} is encrypted; give --identity")
         return subprocess.run(["age", "--decrypt", "--identity", identity_path], input=data, stdout=subprocess.PIPE, check=True).stdout
 
-    for chain, entry_clock in read_chains(repository, manifest) if "tables" in manifest else read_format_1_chains(repository, manifest):
-        records = {}
+    inherited = read_restored_records(repository, manifest["parent"], identity_path) if "parent" in manifest else []
+    chains = read_chains(repository, manifest) if "tables" in manifest else read_format_1_chains(repository, manifest)
+    for index, (chain, entry_clock, inherits_base) in enumerate(chains):
+        records = inherited[index] if inherits_base else {}
         for piece in chain:
             records.update(read_piece(load_pack(*piece.pack), piece))
         yield {key: value for key, value in records.items() if value is not None}, entry_clock
+
+
+def read_restored_records(repository: pathlib.Path, manifest: dict, identity_path: str | None) -> list[dict[bytes, bytes]]:
+    """Returns the value records of each shard after a restore of manifest. Its transaction records decide no later intent."""
+    shards: list[dict[bytes, bytes]] = [{} for _ in range(manifest["shard_count"])]
+    contents, _ = resolve_contents(read_shards(repository, manifest, identity_path), False, collections.Counter())
+    for key, (expiry_time, data) in contents.items():
+        slot = compute_slot(key)
+        shards[slot * len(shards) // SLOT_COUNT][slot.to_bytes(2, "big") + bytes([RECORD_VALUE]) + key] = b"\1" + expiry_time.to_bytes(8, "big") + data
+    return shards
 
 
 def read_header(decoder):

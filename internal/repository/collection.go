@@ -31,6 +31,8 @@ type Collection struct {
 	Retained []Link
 	// Deleted has the snapshots with an EventDeletion for which Collect has not succeeded yet.
 	Deleted []Link
+	// Parents has the restored cuts on which a later cut may build. UnusedParents has former ones that no cut has named.
+	Parents, UnusedParents []Manifest
 	// IsDryRun only counts the bytes. Deleted then needs no published events.
 	IsDryRun bool
 	// Wait, if not nil, is called before each deletion with the size of the object.
@@ -61,8 +63,8 @@ type collectionPass struct {
 	Collection
 	repository *Repository
 	freedBytes atomic.Int64
-	// format1Kept has the objects that snapshots of format 1 without an authentic manifest may need.
-	format1Kept keptObjects
+	// alwaysKept has the objects that cuts without an authentic manifest may need.
+	alwaysKept keptObjects
 }
 
 // retainedCut is a cut whose objects stay. Of a run of recovery points, only the ends are listed.
@@ -110,6 +112,9 @@ func (c *collectionPass) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.retainParents(ctx); err != nil {
+		return err
+	}
 	discarded = slices.SortedStableFunc(slices.Values(append(discarded, remnants...)), func(a, b discardedCut) int { return compareIDs(a.id, b.id) })
 	if err := c.deleteGarbage(ctx, discarded); err != nil || c.IsDryRun {
 		return err
@@ -143,9 +148,12 @@ func (c *collectionPass) addDeletedSnapshots(ctx context.Context, expired []disc
 		deleted[index].manifest = &manifest
 		return err
 	})
+	for _, parent := range c.UnusedParents {
+		deleted = append(deleted, discardedCut{id: parent.ID, manifest: &parent})
+	}
 	// Of the cuts with one id the first stays, so the unverified ones go last.
 	unverifiedCount := sort.Search(len(expired), func(index int) bool { return !expired[index].isUnverified })
-	cuts := slices.Concat(expired[unverifiedCount:], deleted, expired[:unverifiedCount])
+	cuts := slices.Concat(addAncestors(slices.Concat(expired[unverifiedCount:], deleted)), addAncestors(expired[:unverifiedCount]))
 	slices.SortStableFunc(cuts, func(a, b discardedCut) int { return compareIDs(a.id, b.id) })
 	return slices.CompactFunc(cuts, func(a, b discardedCut) bool { return a.id == b.id }), err
 }
@@ -155,6 +163,11 @@ func (c *collectionPass) listRetainedCuts() []retainedCut {
 	var cuts []retainedCut
 	if newest := c.Head.Manifest; newest != nil {
 		cuts = append(cuts, newRetainedCut(*newest))
+	}
+	for _, parent := range c.Parents {
+		for _, ancestor := range append(parent.ListAncestors(), parent) {
+			cuts = append(cuts, newRetainedCut(ancestor))
+		}
 	}
 	for _, run := range c.Head.Runs {
 		for _, end := range []RunEnd{run.First, run.Last} {
@@ -188,7 +201,7 @@ func (c *collectionPass) deleteGarbage(ctx context.Context, discarded []discarde
 	var firstErr error
 	for _, next := range slices.Sorted(maps.Keys(groups)) {
 		group := groups[next]
-		kept := keptObjects{references: maps.Clone(c.format1Kept.references), lastNumber: c.format1Kept.lastNumber}
+		kept := keptObjects{references: maps.Clone(c.alwaysKept.references), lastNumber: c.alwaysKept.lastNumber}
 		var err error
 		if next > 0 {
 			err = c.keepEarlierReferences(ctx, &kept, retained[next-1])

@@ -20,8 +20,8 @@ func (c CutChecker) VisitPointPieces(ctx context.Context, head Statement, visit 
 			return nil
 		}
 		var tables []Piece
-		for _, table := range point.Tables {
-			if previous == nil || !slices.Contains(previous.Tables, table) {
+		for _, table := range point.listNeededTables() {
+			if previous == nil || !slices.Contains(previous.listNeededTables(), table) {
 				tables = append(tables, table.getPiece())
 			}
 		}
@@ -47,6 +47,12 @@ func (c CutChecker) FindDamagedPoints(ctx context.Context, head Statement, isDam
 	// damagedPieces has those in the chains of the previous point. It is nil if they are unknown.
 	var damagedPieces map[base.ShardID][]Piece
 	applyEntry := func(shard Shard) error {
+		if shard.ID == ParentShard {
+			if slices.ContainsFunc(shard.Pieces, isDamaged) {
+				damagedPieces[ParentShard] = shard.Pieces
+			}
+			return nil
+		}
 		var chain []Piece
 		if shard.AfterIndex > 0 {
 			chain = damagedPieces[shard.ID]
@@ -60,12 +66,15 @@ func (c CutChecker) FindDamagedPoints(ctx context.Context, head Statement, isDam
 	var gap Gap
 	isInGap := false
 	err = c.visitPointPairs(ctx, head, func(previous, point *Manifest, readErr error) error {
-		if readErr != nil || slices.ContainsFunc(point.Tables, func(table TableReference) bool { return isDamaged(table.getPiece()) }) {
+		if readErr != nil || slices.ContainsFunc(point.listNeededTables(), func(table TableReference) bool { return isDamaged(table.getPiece()) }) {
 			damagedPieces, isInGap = nil, true
 			return nil
 		}
 		if previous == nil || damagedPieces == nil {
 			previous, damagedPieces = nil, map[base.ShardID][]Piece{}
+		}
+		if point.Parent == nil {
+			delete(damagedPieces, ParentShard)
 		}
 		switch err := c.visitNewEntries(ctx, previous, point, applyEntry); {
 		case IsDamage(err):
@@ -94,7 +103,7 @@ func (c CutChecker) FindDamagedPoints(ctx context.Context, head Statement, isDam
 // visitNewEntries visits the entries that point adds to previous, or its whole chains if that is nil.
 func (c CutChecker) visitNewEntries(ctx context.Context, previous, point *Manifest, visit func(Shard) error) error {
 	if previous == nil {
-		return c.repository.VisitShards(ctx, *point, visit)
+		return c.repository.VisitNeededChains(ctx, *point, visit)
 	}
 	return c.repository.visitOwnEntries(ctx, *point, visit)
 }
@@ -108,6 +117,9 @@ func (c CutChecker) visitPointPairs(ctx context.Context, head Statement, visit f
 			previous = nil
 		}
 		err := c.repository.visitRun(ctx, head.ClusterID, run, func(point *Manifest, readErr error) error {
+			if point != nil && point.isFirstChild(previous) {
+				previous = nil
+			}
 			err := visit(previous, point, readErr)
 			previous = point
 			return err

@@ -27,14 +27,14 @@ func (r *Repository) ListFormat1Manifests(ctx context.Context, clusterID string)
 	return slices.DeleteFunc(idsBySuffix[manifestSuffix], func(id string) bool { return !isFormat1ID(id) }), err
 }
 
-// surveyFormat1Attempts sets c.format1Kept. It returns the attempts that were deleted earlier and still have
+// surveyFormat1Attempts sets c.alwaysKept. It returns the attempts that were deleted earlier and still have
 // objects, which a snapshot that is now deleted may have needed. No cut of format 2 refers to an object of format 1.
 func (c *collectionPass) surveyFormat1Attempts(ctx context.Context, discarded []discardedCut) (remnants []discardedCut, err error) {
-	c.format1Kept.references = make(objectSet)
+	c.alwaysKept.references = make(objectSet)
 	if !slices.ContainsFunc(c.Deleted, func(link Link) bool { return isFormat1ID(link.ID) }) {
 		for _, link := range c.Retained {
 			if link.isUnauthenticated() {
-				c.format1Kept.lastNumber = max(c.format1Kept.lastNumber, getAttemptNumber(link.ID))
+				c.alwaysKept.lastNumber = max(c.alwaysKept.lastNumber, getAttemptNumber(link.ID))
 			}
 		}
 		return nil, nil
@@ -54,7 +54,7 @@ func (c *collectionPass) surveyFormat1Attempts(ctx context.Context, discarded []
 		case !isRetained && errors.Is(err, ErrNotFound) && tableSize == 0: // The attempt failed before it stored a table.
 		default:
 			if err := c.keepTableReferences(ctx, id, tableSize); IsDamage(err) {
-				c.format1Kept.lastNumber = max(c.format1Kept.lastNumber, getAttemptNumber(id))
+				c.alwaysKept.lastNumber = max(c.alwaysKept.lastNumber, getAttemptNumber(id))
 			} else if err != nil {
 				return nil, err
 			}
@@ -97,7 +97,7 @@ func (c *collectionPass) listUnaccountedAttempts(ctx context.Context, discarded 
 	return tableSizes, err
 }
 
-// keepTableReferences adds to c.format1Kept what the stored shard table of the attempt id names.
+// keepTableReferences adds to c.alwaysKept what the stored shard table of the attempt id names.
 func (c *collectionPass) keepTableReferences(ctx context.Context, id string, tableSize int64) error {
 	encoded := make([]byte, min(tableSize, computeFrameLimit(maxShardTableBytes)))
 	if err := c.repository.readExactly(ctx, Object{SnapshotID: id, Name: ShardTableName}.getPath(), encoded, 0); err != nil {
@@ -108,5 +108,5 @@ func (c *collectionPass) keepTableReferences(ctx context.Context, id string, tab
 		return fmt.Errorf("shard table of %s: %w: %w", id, err, base.ErrCorrupt)
 	}
 	manifest := Manifest{ID: id, ShardCount: len(table.shards), ShardTableSize: tableSize, ShardTableHash: sha256.Sum256(encoded)}
-	return c.repository.addReferences(ctx, manifest, c.format1Kept.references)
+	return c.repository.addReferences(ctx, manifest, c.alwaysKept.references)
 }

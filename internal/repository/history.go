@@ -38,6 +38,9 @@ const (
 	EventExpiry EventKind = "expiry"
 	// EventFork starts the sequence of a cluster that could not extend its previous one.
 	EventFork EventKind = "fork"
+	// eventParent accompanies the first cut of Generation if that has a parent. A release that knows no parents refuses
+	// such a history, and so cannot delete what they need.
+	eventParent EventKind = "parent"
 )
 
 // Event is an entry of the permanent history of a cluster.
@@ -71,7 +74,7 @@ func validateEvents(clusterID string, events []Event) error {
 			if err := checkOwnID(clusterID, event.Snapshot.ID); err != nil {
 				return fmt.Errorf("%s event: %w", event.Kind, err)
 			}
-		case EventHold, EventRelease, EventPointDamage, EventRestore, EventPolicy, EventExpiry, EventFork:
+		case EventHold, EventRelease, EventPointDamage, EventRestore, EventPolicy, EventExpiry, EventFork, eventParent:
 		default:
 			return fmt.Errorf("an event has the unknown kind %.20q: %w", event.Kind, base.ErrUnknownVersion)
 		}
@@ -252,6 +255,7 @@ func (a Auditor) ReadFullHistory(ctx context.Context, clusterID string) (History
 	}
 	slices.SortStableFunc(earlier, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	_, problems := checkSeries(entries, history)
+	history.Events = slices.DeleteFunc(history.Events, func(event Event) bool { return event.Kind == eventParent })
 	history.Events, history.Problems = append(earlier, history.Events...), append(history.Problems, problems...)
 	return history, nil
 }

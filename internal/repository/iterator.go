@@ -81,21 +81,30 @@ func (p PieceReader) NewLookupIterator(ctx context.Context, pieces []Piece) *Ite
 	return iterator
 }
 
-// LookUpRecord returns the value of key in a chain. It reads the newest pieces first, and stops at the
-// first that have the key.
+// LookUpRecord returns the value of key in a chain.
 func (p PieceReader) LookUpRecord(ctx context.Context, pieces []Piece, key []byte) (value []byte, found bool, err error) {
+	iterator, err := p.FindRecord(ctx, pieces, key)
+	if iterator == nil {
+		return nil, false, err
+	}
+	return iterator.Value(), !iterator.IsTombstone(), nil
+}
+
+// FindRecord returns an iterator that is at key, which may be a tombstone, or nil. It reads the newest pieces first, and
+// stops at the first that have the key.
+func (p PieceReader) FindRecord(ctx context.Context, pieces []Piece, key []byte) (*Iterator, error) {
 	for count := 1; len(pieces) > 0; count = min(2*count, 4*openParallelism) {
 		start := max(0, len(pieces)-count)
 		iterator := p.NewLookupIterator(ctx, pieces[start:])
 		if iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
-			return iterator.Value(), !iterator.IsTombstone(), nil
+			return iterator, nil
 		}
 		if err := iterator.Err(); err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		pieces = pieces[:start]
 	}
-	return nil, false, nil
+	return nil, nil
 }
 
 // divideBuffer returns the size of the largest read of each piece.

@@ -54,6 +54,9 @@ type Manifest struct {
 	ScheduledTime time.Time `json:"scheduled_time,omitzero"`
 	// Recipients has the age public keys for which the cut is encrypted. It is empty in format 1.
 	Recipients []string `json:"recipients,omitempty"`
+	// Parent is the restored cut, while any shard inherits its base from it. It is a copy, so that it outlasts the
+	// deletion of that cut. It needs base.FeatureRestoredBases.
+	Parent *Manifest `json:"parent,omitempty"`
 
 	// SequenceWriter.Stage sets the remaining fields.
 
@@ -157,6 +160,9 @@ func (m Manifest) checkFields() error {
 		if err := table.validate(clusterID); err != nil {
 			return err
 		}
+	}
+	if err := m.checkParent(); err != nil {
+		return err
 	}
 	if m.Predecessor == (Link{}) {
 		return nil

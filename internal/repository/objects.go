@@ -39,10 +39,13 @@ func (s objectSet) addTables(tables []TableReference) {
 func (r *Repository) ListReferences(ctx context.Context, manifest Manifest) ([]Object, error) {
 	references := make(objectSet)
 	err := r.addReferences(ctx, manifest, references)
+	for parent := manifest.Parent; parent != nil && err == nil; parent = parent.Parent {
+		err = r.addReferences(ctx, *parent, references)
+	}
 	return slices.Collect(maps.Values(references)), err
 }
 
-// addReferences adds the objects that manifest needs. After an error it has added only some of them.
+// addReferences adds the objects that manifest needs, apart from those of its ancestors. After an error it has added only some of them.
 func (r *Repository) addReferences(ctx context.Context, manifest Manifest, references objectSet) error {
 	if !manifest.isFormat1() {
 		references.addTables(manifest.Tables)

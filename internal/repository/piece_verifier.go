@@ -31,7 +31,7 @@ func (v *pieceVerifier) verifySnapshot(ctx context.Context, manifest Manifest) e
 	reads.SetLimit(max(openParallelism, runtime.GOMAXPROCS(0)))
 	var encoded []byte
 	sizeChecks := map[Pack]func() error{}
-	err := v.repository.VisitShards(ctx, manifest, func(shard Shard) error {
+	err := v.repository.VisitNeededChains(ctx, manifest, func(shard Shard) error {
 		for index, piece := range shard.Pieces {
 			encoded = appendEntry(encoded[:0], Shard{Pieces: shard.Pieces[index : index+1]})
 			key := Hash(sha256.Sum256(encoded))

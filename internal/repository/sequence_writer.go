@@ -136,7 +136,7 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 		ClusterID: w.clusterID, Number: previous.Number + 1, PreviousHash: previous.GetHash(), Time: change.Time.UTC(), Nonce: rand.Text(),
 		IsRetired: change.isRetired, Events: slices.Clone(change.Events), AbandonedUploads: change.AbandonedUploads,
 		Manifest: previous.Manifest, NewestSnapshot: previous.NewestSnapshot, Runs: slices.Clone(previous.Runs), History: previous.History,
-		ReinstatedCuts: previous.ReinstatedCuts, Verification: cmp.Or(change.Verification, previous.Verification),
+		ReinstatedCuts: previous.ReinstatedCuts, ChildCuts: previous.ChildCuts, Verification: cmp.Or(change.Verification, previous.Verification),
 	}
 	next.reinstateCuts(change.ReinstatedCuts)
 	next.OldestNumber = min(max(1, previous.OldestNumber, change.OldestNumber), next.Number)
@@ -187,6 +187,9 @@ func (s *Statement) addCut(manifest Manifest, cut Cut) {
 	if cut.IsRecoveryPoint {
 		s.addPoint(manifest, cut.FollowsGap)
 	}
+	if manifest.Parent != nil {
+		s.addChildCut(manifest)
+	}
 	s.Manifest = &manifest
 	if manifest.Kind != KindPoint {
 		s.NewestSnapshot = manifest.GetLink()
@@ -210,7 +213,7 @@ func (w *SequenceWriter) stageCut(ctx context.Context, previous Statement, cut C
 	}
 	var earlierTables []TableReference
 	var err error
-	if slices.ContainsFunc(cut.Shards, func(shard Shard) bool { return shard.AfterIndex > 0 }) {
+	if !manifest.isFirstChild(previous.Manifest) && slices.ContainsFunc(cut.Shards, func(shard Shard) bool { return shard.AfterIndex > 0 }) {
 		earlierTables, err = w.continueChains(ctx, previous.Manifest, cut)
 	}
 	if err != nil {
@@ -239,6 +242,9 @@ func (w *SequenceWriter) checkCut(ctx context.Context, previous *Manifest, cut C
 	}
 	if previous != nil && getAttemptNumber(cut.Manifest.ID) <= getAttemptNumber(previous.ID) {
 		return fmt.Errorf("its number is not higher than that of the previous cut %s", previous.ID)
+	}
+	if err := cut.checkInheritance(previous); err != nil {
+		return err
 	}
 	if len(cut.Shards) != cut.Manifest.ShardCount {
 		return fmt.Errorf("%d shards were given, expected %d", len(cut.Shards), cut.Manifest.ShardCount)
@@ -289,8 +295,7 @@ func (w *SequenceWriter) setPositions(id string, shards []Shard) {
 
 // continueChains checks that cut continues previous without a gap, and returns the tables that it builds on.
 func (w *SequenceWriter) continueChains(ctx context.Context, previous *Manifest, cut Cut) ([]TableReference, error) {
-	if previous == nil || previous.Generation != cut.Manifest.Generation || previous.ShardCount != cut.Manifest.ShardCount ||
-		ComputeKeyID(previous.Recipients) != ComputeKeyID(cut.Manifest.Recipients) {
+	if previous == nil || previous.Generation != cut.Manifest.Generation || !previous.HasSameLayout(cut.Manifest) {
 		return nil, errors.New("it continues a chain, but no previous cut has the same generation, shard count and recipients")
 	}
 	if w.positionsID != previous.ID {

@@ -41,6 +41,8 @@ type Statement struct {
 	// DamagedPoints has the periods of the last EventPointDamage that have not expired.
 	DamagedPoints  []Gap          `json:"damaged_points,omitempty"`
 	ReinstatedCuts ReinstatedCuts `json:"reinstated_cuts,omitempty"`
+	// ChildCuts has the attempt numbers of the cuts that name a parent, with one range for each restore.
+	ChildCuts []NumberRange `json:"child_cuts,omitempty"`
 	// Verification needs base.FeatureCutTimes.
 	Verification Verification `json:"verification,omitzero"`
 	// History is the newest history record. If the statement has Events, that record holds them, and

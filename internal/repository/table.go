@@ -152,10 +152,13 @@ func (r *Repository) VisitShardRange(ctx context.Context, manifest Manifest, fir
 		return err
 	}
 	return r.visitEntries(ctx, manifest.Tables, first, last, func(shard Shard) error {
-		if shard.AfterIndex != 0 {
+		shard.Pieces = slices.Clip(reduceChain(shard.Pieces))
+		if shard.InheritsBase() && len(shard.Pieces) > 0 && shard.Pieces[0].AfterIndex == 0 {
+			shard.AfterIndex = 0 // A base has replaced the parent.
+		}
+		if isInherited := shard.InheritsBase() && manifest.Parent != nil; shard.AfterIndex != 0 && !isInherited {
 			return fmt.Errorf("the chain of shard %d in %s starts after index %d, expected 0: %w", shard.ID, manifest.ID, shard.AfterIndex, base.ErrCorrupt)
 		}
-		shard.Pieces = slices.Clip(reduceChain(shard.Pieces))
 		return visit(shard)
 	})
 }

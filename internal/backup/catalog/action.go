@@ -83,6 +83,8 @@ type Collect struct {
 	Target
 	Head              Statement
 	Retained, Deleted []repository.Link
+	// These are the fields of repository.Collection.
+	Parents, UnusedParents []repository.Manifest
 }
 
 // ListLegacySnapshots lists the snapshots that version 0.1 took. The answer is Manager.OnLegacySnapshotsListed.

@@ -273,7 +273,7 @@ func (r *attemptRunner) describeCut(shards []repository.Shard, isReplaced, hasCh
 	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && hasHadRecords, FollowsGap: r.points.isAfterGap(attempt.CutTime),
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: r.plan.Recipients,
-			MayHavePartialTransactions: r.hasSeenPartialMark, TransactionChecksum: r.coordinator.GetStatus().Checksum, Predecessor: c.findLegacyPredecessor()}}
+			MayHavePartialTransactions: r.hasSeenPartialMark, TransactionChecksum: r.coordinator.GetStatus().Checksum, Parent: c.selectParent(shards), Predecessor: c.findLegacyPredecessor()}}
 	cut.Manifest.MayHavePartialTransactions = cut.Manifest.IsPartial() // Readers of release 0.2 know only this field.
 	for _, request := range c.Requests {
 		switch {
@@ -298,6 +298,9 @@ func (r *attemptRunner) decideCut(decision *Decision) {
 	attempt.State, attempt.UploadedBytes = StateCommitting, r.chains.extendChains(&r.chainExtension)
 	c.UploadedBytes += attempt.UploadedBytes
 	r.chains.recordChainTerms(&r.chainExtension)
+	if manifest.Parent != nil {
+		decision.ChildGeneration = manifest.Generation
+	}
 	r.closeUpload(attempt.ID)
 	c.Window.IsOutdated = (!r.cut.IsRecoveryPoint || manifest.IsReplaced) && (c.hasChain() || !c.Window.LatestTime.IsZero())
 	if manifest.IsReplaced {
@@ -316,6 +319,10 @@ func (r *attemptRunner) decideCut(decision *Decision) {
 
 // completeCut follows the publication of decision, which need not have a cut.
 func (r *attemptRunner) completeCut(decision *Decision) {
+	if c := &r.catalog; c.Parent != nil && decision.ChildGeneration == c.Generation {
+		c.IsParentNamed = true
+	}
+	r.chains.releaseParent()
 	if window := &r.catalog.Window; !decision.PointTime.IsZero() {
 		window.LatestTime, window.CoveredTime = decision.PointTime, decision.PointTime
 	}

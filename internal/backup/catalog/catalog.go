@@ -81,6 +81,13 @@ type Header struct {
 	Repository string `json:"repository"`
 	// Generation is that of the chains.
 	Generation base.Generation `json:"generation"`
+	// Staged is set from the start of a restore until the chains take its generation over.
+	Staged StagedGeneration `json:"staged,omitzero"`
+	// Parent is set while any chain has InheritsBase, and IsParentNamed once a published cut has it. UnusedParents lists
+	// the former parents that no published cut had, until they are collected. Both are read-only.
+	Parent        *repository.Manifest  `json:"parent,omitempty"`
+	IsParentNamed bool                  `json:"is_parent_named,omitempty"`
+	UnusedParents []repository.Manifest `json:"unused_parents,omitempty"`
 	// HasChainTerms is set while Chain.Term is current. A coordinator of release 0.2.0 drops it, and updates no term.
 	HasChainTerms bool `json:"has_chain_terms,omitempty"`
 	// KeepsPartialFlags is dropped by a coordinator of release 0.2.1, which sets no Snapshot.IsPartial. MayLackPartialFlags

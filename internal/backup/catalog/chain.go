@@ -21,6 +21,8 @@ const (
 	// how long new cuts depend on a pack that holds a deleted value. Shards share packs, so it applies to idle ones too.
 	maxBaseAge    = 7 * 24 * time.Hour
 	maxMergeCount = 700
+	// maxInheritedAge replaces maxBaseAge after a restore, because the parent cut stays whole while any shard needs it.
+	maxInheritedAge = 24 * time.Hour
 	// A shard is measured when its chain may exceed a multiple of its live bytes, drawn from
 	// minChainRatio to maxChainRatio. It gets a new base if the measured multiple exceeds rebaseRatio.
 	rebaseRatio, minChainRatio, maxChainRatio = 1.6, 1.7, 1.95
@@ -38,6 +40,8 @@ type Chain struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Term is that of the entry at Catalog.DecidedIndexes, or 0 if it is unknown.
 	Term uint64 `json:"term,omitempty"`
+	// InheritsBase is set while Header.Parent takes the place of the base. The sizes are then unknown.
+	InheritsBase bool `json:"inherits_base,omitempty"`
 	// MergeIndex is where the next merge starts. Replicas retain the changes after it.
 	MergeIndex uint64 `json:"merge_index,omitempty"`
 	MergeTime  int64  `json:"merge_time,omitempty"`
@@ -97,9 +101,16 @@ func (c *Chain) computeJitter(shard base.ShardID) float64 {
 	return float64(hash>>11) / (1 << 53)
 }
 
+func (c *Chain) getMaxBaseAge() time.Duration {
+	if c.InheritsBase {
+		return maxInheritedAge
+	}
+	return maxBaseAge
+}
+
 func (c *Chain) mayBeTooLarge(shard base.ShardID, unmerged pieceTotals) bool {
 	ratio := minChainRatio + c.computeJitter(shard)*(maxChainRatio-minChainRatio)
-	return float64(c.Bytes+unmerged.bytes) > ratio*float64(c.estimateLiveBytes(unmerged))
+	return !c.InheritsBase && float64(c.Bytes+unmerged.bytes) > ratio*float64(c.estimateLiveBytes(unmerged))
 }
 
 // mayHaveLostLargeRecords is mayBeTooLarge if the changed records were the largest ones. Any k records exceed
@@ -131,7 +142,7 @@ func (s *chainSet) planMerge(index int) (planned export.Range, urgency float64) 
 	jitter, chainBytes := chain.computeJitter(planned.Shard), chain.Bytes+unmerged.bytes
 	baseAge := s.now.Wall.Sub(time.Unix(chain.BaseTime, 0))
 	switch {
-	case max(float64(baseAge)/float64(maxBaseAge), float64(chain.MergeCount)/maxMergeCount) >= (1+jitter)/2:
+	case max(float64(baseAge)/float64(chain.getMaxBaseAge()), float64(chain.MergeCount)/maxMergeCount) >= (1+jitter)/2:
 		planned.AfterIndex = 0
 		return planned, 1
 	case unmerged.pieceCount+chain.MergeCount == 0:
@@ -150,6 +161,7 @@ func (s *chainSet) planMerge(index int) (planned export.Range, urgency float64) 
 func (s *chainSet) startGeneration() {
 	s.catalog.Generation, s.shards, s.deferredCount = s.cluster.Generation, make([]shardState, s.cluster.ShardCount), 0
 	s.catalog.Chains, s.catalog.DecidedIndexes = make([]Chain, s.cluster.ShardCount), make([]uint64, s.cluster.ShardCount)
+	s.adoptStagedGeneration()
 	s.markChanged()
 }
 
@@ -176,7 +188,7 @@ func (s *chainSet) dropChains(isSelected func(index int) bool) map[base.ShardID]
 // without a schedule none has replaced the base in time. With one, a full copy must not delay the cuts.
 func (s *chainSet) isBaseOverdue(chain *Chain) bool {
 	settings := &s.catalog.Settings
-	return settings.Interval == 0 && settings.RecoveryInterval == 0 && chain.BaseTime != 0 && s.now.Wall.Sub(time.Unix(chain.BaseTime, 0)) >= maxBaseAge
+	return settings.Interval == 0 && settings.RecoveryInterval == 0 && chain.BaseTime != 0 && s.now.Wall.Sub(time.Unix(chain.BaseTime, 0)) >= chain.getMaxBaseAge()
 }
 
 // listAfterIndexes returns where each shard's export starts, if the attempt adopts extension.adopted.
@@ -193,7 +205,10 @@ func (s *chainSet) listAfterIndexes(extension *chainExtension) []uint64 {
 	}
 	for _, job := range extension.adopted {
 		for _, result := range job.finished.Results {
-			indexes[result.ID-1] = max(indexes[result.ID-1], result.AppliedIndex)
+			// A base has no tombstones, so a restore from a checkpoint also needs the changes since the previous mark.
+			if isBackgroundBase := result.AfterIndex == 0 && !job.IsUrgent; !isBackgroundBase || indexes[result.ID-1] == 0 {
+				indexes[result.ID-1] = max(indexes[result.ID-1], result.AppliedIndex)
+			}
 		}
 	}
 	return indexes
@@ -215,6 +230,11 @@ func (s *chainSet) listCutShards(extension *chainExtension) ([]repository.Shard,
 			shards[result.ID-1].Pieces = slices.Concat(result.Pieces, shards[result.ID-1].Pieces)
 		}
 	}
+	for index, shard := range shards {
+		if shard.InheritsBase() && hasBase(shard) {
+			shards[index].AfterIndex = 0
+		}
+	}
 	return shards, nil
 }
 
@@ -231,7 +251,7 @@ func (s *chainSet) extendChains(extension *chainExtension) (uploadedBytes int64)
 	for _, job := range extension.adopted {
 		for position, result := range job.finished.Results {
 			index, mergeIndex := result.ID-1, result.AppliedIndex
-			if c.DecidedIndexes[index] > mergeIndex {
+			if extension.afterIndexes[index] != mergeIndex {
 				mergeIndex = job.Ranges[position].MinIndex // The next merge must contain the piece that overlaps this one.
 			}
 			c.Chains[index].addMerge(&result, mergeIndex, s.now.Wall)

@@ -80,7 +80,8 @@ func (s *chainSet) checkChainHistories(extension *chainExtension, termEnds [][]b
 		chainTerm, decidedIndex := s.catalog.Chains[index].Term, s.catalog.DecidedIndexes[index]
 		isContinued := !s.catalog.HasChainTerms || chainTerm == 0 || hasEntry(chainTerm, decidedIndex)
 		if merge, isMerged := merges[exported.ID]; isMerged {
-			isContinued = hasEntry(merge.Term, merge.AppliedIndex) && (isContinued || merge.AfterIndex == 0 && merge.AppliedIndex >= decidedIndex)
+			isMergeInLog := merge.AppliedIndex == repository.StagedIndex || hasEntry(merge.Term, merge.AppliedIndex)
+			isContinued = isMergeInLog && (isContinued || merge.AfterIndex == 0 && merge.AppliedIndex >= decidedIndex)
 		}
 		// A base replaces all pieces up to its index, whatever their history.
 		if exported.AppliedIndex < extension.afterIndexes[index] || exported.AfterIndex != 0 && !isContinued {

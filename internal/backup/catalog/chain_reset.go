@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/lirawell/stillpoint/internal/base"
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
 
 // refreshCluster reads the cluster, and ends the chains whose Raft indexes have lost their meaning:
 // all of them after a restore, and a shard's after its recovery.
@@ -28,6 +31,7 @@ func (r *attemptRunner) resetChains(reason string, isSelected func(index int) bo
 	r.hasDeferred = false // The new bases may be too large for an attempt.
 	r.cancelAttempt(reason)
 	r.chains.abandonMergesOf(isReset)
+	r.chains.releaseParent()
 }
 
 // ResetDamagedChains keeps later cuts from building on the chains of shards. Of the cuts that are
@@ -35,7 +39,8 @@ func (r *attemptRunner) resetChains(reason string, isSelected func(index int) bo
 func (m *Manager) ResetDamagedChains(now Clock, isDamaged func(base.ShardID) bool) []Action {
 	m.now = now
 	m.attempts.resetChains("the chain of a shard is damaged", func(index int) bool {
-		return m.catalog.DecidedIndexes[index] != 0 && isDamaged(base.ShardID(index+1))
+		hasDamagedParent := m.catalog.Chains[index].InheritsBase && isDamaged(repository.ParentShard)
+		return hasDamagedParent || m.catalog.DecidedIndexes[index] != 0 && isDamaged(base.ShardID(index+1))
 	})
 	return m.advance()
 }

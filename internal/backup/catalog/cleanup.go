@@ -68,7 +68,7 @@ func (d *deleter) permitDeletions(decision *Decision) {
 	for index := range c.Deletions {
 		c.Deletions[index].IsPublished = c.Deletions[index].IsPublished || slices.Contains(decision.DeletedIDs, c.Deletions[index].ID)
 	}
-	if len(decision.DeletedIDs) > 0 || decision.OldestNumber > d.stored.Head.OldestNumber {
+	if len(decision.DeletedIDs)+len(c.UnusedParents) > 0 || decision.OldestNumber > d.stored.Head.OldestNumber {
 		d.requestCollection()
 	}
 	if decision.Snapshot != nil {
@@ -185,6 +185,17 @@ func (c *Catalog) PlanCollection(extraIDs []string) Collect {
 			collect.Retained = append(collect.Retained, link)
 		}
 	}
+	// A decided cut may still name an unused parent.
+	if c.Decision == nil {
+		collect.UnusedParents = c.UnusedParents
+	} else {
+		collect.Parents = slices.Clone(c.UnusedParents)
+	}
+	for _, parent := range []*repository.Manifest{c.Parent, c.Staged.Parent} {
+		if parent != nil {
+			collect.Parents = append(collect.Parents, *parent)
+		}
+	}
 	isExtra := convertToSet(extraIDs)
 	for _, snapshot := range c.Snapshots {
 		add(snapshot.Link, isExtra[snapshot.ID])
@@ -293,6 +304,10 @@ func (m *Manager) OnCollected(now Clock, collect Collect, err error) []Action {
 		return m.advance()
 	}
 	c.Deletions = slices.DeleteFunc(c.Deletions, func(deletion Deletion) bool { return slices.Contains(collect.Deleted, deletion.Link) })
+	// A parent that was added meanwhile can be the same cut, which this collection has retained.
+	if slices.EqualFunc(c.UnusedParents, collect.UnusedParents, func(a, b repository.Manifest) bool { return a.ID == b.ID }) {
+		c.UnusedParents = nil
+	}
 	c.NeedsCollection, m.cleanup.collectFailureCount = m.cleanup.collectRequestVersion > m.cleanup.collectStartVersion, 0
 	m.markChanged()
 	if c.NeedsCollection {

@@ -108,7 +108,7 @@ type Manager struct {
 
 func connectParts(state *termState) *Manager {
 	now := state.now.Monotonic
-	chains, cleanup := &chainSet{termState: state, planTime: barrier.Never}, &deleter{termState: state}
+	chains, cleanup := &chainSet{termState: state, planTime: barrier.Never, staged: newStagedUploads()}, &deleter{termState: state}
 	attempts := &attemptRunner{
 		termState: state, requests: requestQueue{state}, restores: restoreWatcher{termState: state}, chains: chains,
 		retries: retryPolicy{termState: state, random: rand.New(rand.NewPCG(state.config.Seed, state.config.Term))},

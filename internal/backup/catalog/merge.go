@@ -23,6 +23,7 @@ const (
 type chainSet struct {
 	*termState
 	merges []*mergeJob
+	staged stagedUploads
 	// isMergeListOutdated is set until Catalog.Merges has the finished ones of merges.
 	isMergeListOutdated bool
 	// shards holds the state of shard i+1 at index i.
@@ -59,6 +60,8 @@ type mergeJob struct {
 	requiredVersion uint64
 	isStarted       bool
 	processedBytes  int64
+	// isStaged is set while the job belongs to stagedUploads.
+	isStaged bool
 	// finished is set when the job has ended.
 	finished *FinishedMerge
 }
@@ -70,6 +73,8 @@ type FinishedMerge struct {
 	// Results has one element for each of Ranges.
 	Ranges  []export.Range  `json:"ranges"`
 	Results []export.Result `json:"results"`
+	// IsStaged is set while the shards are those of Header.Staged.
+	IsStaged bool `json:"is_staged,omitempty"`
 }
 
 // CatchUp is the progress of the uploads that were too large for an attempt: the first copy of the
@@ -131,7 +136,7 @@ func (s *chainSet) advanceMerges() {
 			s.planTime = s.now.Monotonic + catchUpRetryInterval
 		}
 	}
-	for _, job := range s.merges {
+	for _, job := range slices.Concat(s.merges, s.staged.jobs) {
 		if !job.isStarted && s.storedVersion >= job.requiredVersion {
 			job.isStarted = true
 			s.actions = append(s.actions, job.Merge)
@@ -182,7 +187,7 @@ func (s *chainSet) planMerges() {
 }
 
 func (s *chainSet) findRunningMerge(id string) *mergeJob {
-	for _, job := range s.merges {
+	for _, job := range slices.Concat(s.merges, s.staged.jobs) {
 		if job.ID == id && job.finished == nil {
 			return job
 		}
@@ -193,7 +198,7 @@ func (s *chainSet) findRunningMerge(id string) *mergeJob {
 // OnMergeProgress takes the bytes that the merge id has processed, and reports whether it is still needed.
 func (m *Manager) OnMergeProgress(id string, processedBytes int64) bool {
 	job := m.chains.findRunningMerge(id)
-	if job != nil && job.IsUrgent {
+	if job != nil && job.IsUrgent && !job.isStaged {
 		m.chains.catchUp.ProcessedBytes += processedBytes - job.processedBytes
 		job.processedBytes = processedBytes
 	}
@@ -207,13 +212,21 @@ func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err er
 	if job == nil {
 		return nil
 	}
-	m.now, m.chains.planTime = now, 0
-	if err == nil && job.isAnsweredBy(results) {
+	m.now = now
+	if err != nil || !job.isAnsweredBy(results) {
+		results = nil
+	}
+	if job.isStaged {
+		m.chains.endStagedUpload(job, results)
+		return m.advance()
+	}
+	m.chains.planTime = 0
+	if results != nil {
 		for _, planned := range job.Ranges[len(results):] {
 			m.chains.shards[planned.Shard-1].isMerging = false
 		}
 		m.closeUpload(job.ID)
-		m.chains.finishMerge(job, &FinishedMerge{job.ID, job.IsUrgent, job.Ranges[:len(results)], results})
+		m.chains.finishMerge(job, &FinishedMerge{ID: job.ID, IsUrgent: job.IsUrgent, Ranges: job.Ranges[:len(results)], Results: results})
 		return m.advance()
 	}
 	m.OnMergeProgress(id, 0)
@@ -252,10 +265,19 @@ func (s *chainSet) recoverMerges() {
 		}
 	}
 	for _, finished := range s.catalog.Merges {
-		job := &mergeJob{Merge: Merge{UploadPlan: UploadPlan{ID: finished.ID}, IsUrgent: finished.IsUrgent}, merged: make([]pieceTotals, len(finished.Ranges)), isStarted: true}
-		s.merges = append(s.merges, job)
-		s.finishMerge(job, finished)
+		s.addFinishedMerge(finished)
 	}
+}
+
+func (s *chainSet) addFinishedMerge(finished *FinishedMerge) {
+	job := &mergeJob{Merge: Merge{UploadPlan: UploadPlan{ID: finished.ID}, IsUrgent: finished.IsUrgent}, merged: make([]pieceTotals, len(finished.Ranges)), isStarted: true}
+	if finished.IsStaged {
+		job.Ranges, job.finished = finished.Ranges, finished
+		s.staged.addJob(job)
+		return
+	}
+	s.merges = append(s.merges, job)
+	s.finishMerge(job, finished)
 }
 
 // updateMergeList precedes each Store, so that a merge is atomically open, finished, adopted or abandoned.
@@ -264,8 +286,10 @@ func (s *chainSet) updateMergeList() {
 		return
 	}
 	s.catalog.Merges, s.isMergeListOutdated = nil, false
-	for _, job := range s.listFinishedMerges() {
-		s.catalog.Merges = append(s.catalog.Merges, job.finished)
+	for _, job := range slices.Concat(s.merges, s.staged.jobs) {
+		if job.finished != nil {
+			s.catalog.Merges = append(s.catalog.Merges, job.finished)
+		}
 	}
 }
 

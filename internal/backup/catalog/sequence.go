@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -44,6 +45,8 @@ type Decision struct {
 	PointTime        time.Time `json:"point_time,omitzero"`
 	AbandonedUploads []string  `json:"abandoned_uploads,omitempty"`
 	DeletedIDs       []string  `json:"deleted_ids,omitempty"`
+	// ChildGeneration is that of the statement's cut, if it names a parent.
+	ChildGeneration base.Generation `json:"child_generation,omitempty"`
 	// ClusterEvents has the statement's events for selectClusterEvents.
 	ClusterEvents []repository.Event `json:"cluster_events,omitempty"`
 }

@@ -26,6 +26,7 @@ func (p *publisher) restartSequence(reason string) {
 	events := slices.Concat(cmp.Or(c.Decision, &Decision{}).ClusterEvents, selectClusterEvents(c.Events))
 	c.Decision = nil
 	p.attempts.resetAllChains(reason)
+	p.chains.discardStagedGeneration()
 	p.attempts.cancelAttempt(reason)
 	if c.Head.Cut.ID != "" {
 		c.PreviousSeries = c.Series
@@ -49,6 +50,7 @@ func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []
 	if location != m.catalog.Repository {
 		m.catalog.Repository = location
 		m.attempts.cancelAttempt(reason)
+		m.chains.discardStagedGeneration()
 		for _, job := range slices.Clone(m.chains.merges) {
 			m.chains.abandonMerge(job)
 		}

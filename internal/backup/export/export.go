@@ -205,6 +205,9 @@ func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned R
 	}
 	if result.AfterIndex > 0 {
 		source, err = pin.OpenChanges(group, result.AfterIndex)
+		if result.InheritsBase() {
+			source = addHeader(source, pin.OpenState(group))
+		}
 		if !errors.Is(err, storage.ErrChangeLogGap) {
 			return e.addDueKeys(ctx, e.wrapSource(source), group, result.AppliedIndex), "increment", err
 		}

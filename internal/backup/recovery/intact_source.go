@@ -45,7 +45,7 @@ type intactCutSearch struct {
 // findBackup returns the zero Backup if no cut of the generation has the shard intact.
 func (s intactCutSearch) findBackup(ctx context.Context) (reform.Backup, error) {
 	for manifest := &s.newest; manifest != nil; {
-		shard, damage := s.source.ReadShard(ctx, *manifest, s.shard)
+		shard, damage := s.source.ReadShardWithAncestors(ctx, *manifest, s.shard)
 		var damagedPiece repository.Piece
 		for index := len(shard.Pieces) - 1; index >= 0 && damage == nil; index-- {
 			damagedPiece = shard.Pieces[index]
@@ -56,7 +56,7 @@ func (s intactCutSearch) findBackup(ctx context.Context) (reform.Backup, error) 
 		}
 		var err error
 		manifest, err = s.findCutBefore(ctx, manifest.CutTime, func(earlier repository.Manifest) bool {
-			shard, err := s.source.ReadShard(ctx, earlier, s.shard)
+			shard, err := s.source.ReadShardWithAncestors(ctx, earlier, s.shard)
 			return slices.Contains(shard.Pieces, damagedPiece) || fmt.Sprint(err) == damage.Error()
 		})
 		if err != nil {

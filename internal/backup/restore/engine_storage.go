@@ -67,6 +67,7 @@ func (j *stagingJob) GetStatus() (response StageResponse, err error) {
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	response.FinishedShards = j.finishedShards
 	response.StagingCounts, response.IsWaiting = j.counts, j.activeCount == 0 && j.waitingCount > 0
 	return response, nil
 }

@@ -159,7 +159,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			c.queryShards(ctx, request, fenceTimeout, func(found *shardQueryResult) bool { return found.findUnseenShard(planned.UnavailableShards) == 0 })
 		}
 		operation.State, operation.EndTime = StateFailed, c.GetWallTime()
-		return errors.Join(ctx.Err(), c.setHold(ctx, *operation, false))
+		return errors.Join(ctx.Err(), c.Snapshots.SetStagedRestore(ctx, snapshot.StagedRestore{}), c.setHold(ctx, *operation, false))
 
 	case StateComplete, StateFailed:
 	}

@@ -45,6 +45,8 @@ type StagingCounts struct{ SlotCount, ByteCount, KeyCount int64 }
 type StageResponse struct {
 	StagingCounts
 	IsDone bool
+	// FinishedShards lists the staged shards that have no Source.
+	FinishedShards []base.ShardID `json:",omitempty"`
 	// IsWaiting is set while the job only waits for its sources.
 	IsWaiting bool `json:",omitempty"`
 	// Failure is final for the operation. If it is permanent, the staged shards are not worth keeping.

@@ -60,6 +60,9 @@ func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
 // stageShards returns once every node of layout has durably staged all of its shards. A node that
 // missed one could not be told apart from a node that is still writing it after the switch.
 func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout, revision int) (Progress, error) {
+	if err := c.announceStaging(ctx, operation); err != nil {
+		return Progress{}, err
+	}
 	var mutex sync.Mutex
 	var slotCount int64
 	var progress Progress
@@ -70,7 +73,10 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: revision,
 			TransactionChecksum: operation.TransactionChecksum,
 		}
-		return c.followStaging(ctx, node, request, func(response StageResponse) {
+		var staged StageResponse
+		err := c.followStaging(ctx, node, request, func(response StageResponse) {
+			staged = response
+			c.uploadBases(ctx, operation, node, staged)
 			mutex.Lock()
 			defer mutex.Unlock()
 			last := responses[node]
@@ -81,6 +87,10 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 			responses[node] = response
 			c.setProgress(operation.ID, progress)
 		})
+		if err != nil {
+			return err
+		}
+		return c.waitForBases(ctx, operation, node, staged)
 	})
 	if err == nil && operation.Request.DryRun {
 		err = checkSpace(layout, responses)

@@ -67,6 +67,8 @@ type stagingJob struct {
 	activeCount, waitingCount int
 	diskBytes                 map[base.ShardID]int64
 
+	// finishedShards is that of StageResponse, and only grows.
+	finishedShards []base.ShardID
 	// err and isCancelled are valid once done is closed.
 	done        chan struct{}
 	err         error
@@ -113,7 +115,13 @@ func (j *stagingJob) run(ctx context.Context) error {
 			}
 			for _, shard := range shards {
 				_, isStaged := slices.BinarySearch(storedGroups, base.NewGroupID(j.request.Generation, shard.ID))
-				workers.Go(func() error { return j.stageShard(ctx, shard, isStaged) })
+				workers.Go(func() error {
+					err := j.stageShard(ctx, shard, isStaged)
+					if err == nil && node == 0 {
+						j.addFinishedShard(shard.ID)
+					}
+					return err
+				})
 			}
 			return workers.Wait()
 		})

@@ -78,6 +78,7 @@ func (c *coordinator) collect(ctx context.Context, action catalog.Collect, isDry
 		return 0, err
 	}
 	return repository.NewCollector(store).Collect(ctx, repository.Collection{Head: head, Retained: action.Retained, Deleted: action.Deleted, IsDryRun: isDryRun,
+		Parents: action.Parents, UnusedParents: action.UnusedParents,
 		Wait: func(ctx context.Context, byteCount int) error {
 			if err := cmp.Or(fault.Inject(PointCoordinatorDelete), c.requireSeries(ctx, action.Series)); err != nil {
 				return err

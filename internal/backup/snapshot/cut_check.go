@@ -148,7 +148,7 @@ func findMissingPacksInTime(ctx context.Context, store *repository.Repository, m
 // findMissingPacks uses listings alone.
 func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (damage cutDamage, err error) {
 	shardsByPack, isListed := map[repository.Pack][]base.ShardID{}, map[string]bool{}
-	err = store.VisitShards(ctx, manifest, func(shard repository.Shard) error {
+	err = store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) error {
 		for _, piece := range shard.Pieces {
 			shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
 		}
@@ -204,6 +204,9 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 	err = store.VisitShardRange(checkContext, manifest, first, base.ShardID(manifest.ShardCount), addShard)
 	if err == nil && first > 1 {
 		err = store.VisitShardRange(checkContext, manifest, 1, first-1, addShard)
+	}
+	if err == nil {
+		err = store.VisitAncestorChains(checkContext, manifest, addShard)
 	}
 	if errors.Is(err, errPieceCheckEnded) {
 		isPartial, err = true, nil

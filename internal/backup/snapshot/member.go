@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/window"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -143,7 +144,10 @@ func (m *member) PinShards(action barrier.Pin) (err error) {
 	}
 	groups := barrier.ListGroups(action.Generation, action.Leaderships)
 	m.pin, err = m.config.Engine.PinChanges(groups)
-	if err == nil && slices.ContainsFunc(action.Leaderships, func(leadership barrier.Leadership) bool { return needsState(m.pin, action.Generation, leadership) }) {
+	if err == nil && slices.ContainsFunc(action.Leaderships, func(leadership barrier.Leadership) bool {
+		// The first export after a restore reads the header.
+		return leadership.AfterIndex == repository.StagedIndex || needsState(m.pin, action.Generation, leadership)
+	}) {
 		m.pin.Close()
 		m.pin, err = m.config.Engine.Pin(groups)
 	}

@@ -105,6 +105,7 @@ func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) erro
 		return c.runOnce(ctx, fmt.Sprint(catalog.InternalRequestPrefix, "restore-", restore.Generation), func(now catalog.Clock, _ *catalog.Command) error {
 			c.manager.AddEvent(now, repository.Event{Kind: repository.EventRestore, User: restore.User, Time: restore.SwitchTime,
 				Snapshot: restore.Source, CutTime: restore.CutTime, Repository: restore.Repository, Generation: restore.Generation})
+			c.manager.OnRestored(now)
 			_, err := c.manager.UpdateSettings(now, restore.User, func(settings *catalog.Settings) { assignIfSet(&settings.Policy, policy) })
 			c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)
 			return nil

@@ -113,9 +113,9 @@ type scrubber struct {
 	target  catalog.Target
 	store   *repository.Repository
 	checker *pieceChecker
-	// previousKeys holds the sorted keys of each shard's pieces in the previous cut, and initialKeys
+	// previousKeys holds the sorted keys of the pieces of each chain, by its position in the previous cut, and initialKeys
 	// those in the cut that was the newest when the pass started.
-	previousKeys, initialKeys map[base.ShardID][]pieceKey
+	previousKeys, initialKeys map[int][]pieceKey
 	// isChecked has the ids of the snapshots of this pass. A hold can add one with a lower number at any time.
 	isChecked map[string]bool
 	startTime time.Time
@@ -127,7 +127,7 @@ type scrubber struct {
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
 	header := c.getHeader()
 	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
-		previousKeys: map[base.ShardID][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
+		previousKeys: map[int][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
 	for _, snapshot := range c.getCatalog().Snapshots {
 		s.isChecked[snapshot.ID] = snapshot.Number <= scope.checkedNumber
 	}
@@ -198,7 +198,7 @@ func (s *scrubber) checkInitialCut(ctx context.Context) error {
 		return nil
 	}
 	err := s.checkNewestCut(ctx)
-	s.initialKeys, s.previousKeys = s.previousKeys, map[base.ShardID][]pieceKey{}
+	s.initialKeys, s.previousKeys = s.previousKeys, map[int][]pieceKey{}
 	if err == nil && s.suspectedPaths != nil {
 		s.setClearedPaths(s.suspectedPaths)
 	}
@@ -304,7 +304,7 @@ func (s *scrubber) visitShards(ctx context.Context, readManifest func() (reposit
 		if err != nil || manifest.ID == "" {
 			return err
 		}
-		return s.store.VisitShards(ctx, manifest, visit)
+		return s.store.VisitNeededChains(ctx, manifest, visit)
 	}
 	if err := read(); !repository.IsDamage(err) {
 		return "", err
@@ -321,14 +321,18 @@ func (s *scrubber) visitShards(ctx context.Context, readManifest func() (reposit
 
 // checkCut describes a damaged object that the cut needs, or returns "".
 func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository.Manifest, error)) (damage string, err error) {
-	var shardCount base.ShardID
+	var chainCount int
 	isCounted := map[repository.Pack]bool{}
-	damage, err = s.visitShards(ctx, readManifest, func(shard repository.Shard) error {
+	startVisit := func() (repository.Manifest, error) {
+		chainCount = 0
+		return readManifest()
+	}
+	damage, err = s.visitShards(ctx, startVisit, func(shard repository.Shard) error {
 		keys := make([]pieceKey, len(shard.Pieces))
 		for index, piece := range shard.Pieces {
 			keys[index] = computePieceKey(&piece)
-			_, isInPrevious := slices.BinarySearch(s.previousKeys[shard.ID], keys[index])
-			_, isInInitial := slices.BinarySearch(s.initialKeys[shard.ID], keys[index])
+			_, isInPrevious := slices.BinarySearch(s.previousKeys[chainCount], keys[index])
+			_, isInInitial := slices.BinarySearch(s.initialKeys[chainCount], keys[index])
 			if isInPrevious || isInInitial || !s.includesPack(piece.Pack) {
 				continue
 			}
@@ -339,15 +343,16 @@ func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository
 			}
 		}
 		slices.Sort(keys)
-		s.previousKeys[shard.ID], shardCount = keys, shard.ID
+		s.previousKeys[chainCount] = keys
+		chainCount++
 		return nil
 	})
 	s.report.PackCount += len(isCounted)
 	if err := errors.Join(err, s.checker.waitForBatches(ctx)); err != nil {
 		return "", err
 	}
-	for shard := base.ShardID(1); shard <= shardCount && damage == "" && len(s.checker.damages) > 0; shard++ {
-		for _, key := range s.previousKeys[shard] {
+	for index := 0; index < chainCount && damage == "" && len(s.checker.damages) > 0; index++ {
+		for _, key := range s.previousKeys[index] {
 			damage = cmp.Or(damage, s.checker.damages[key])
 		}
 	}

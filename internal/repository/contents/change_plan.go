@@ -18,7 +18,11 @@ const (
 )
 
 // comparisonPlan says which records of two overlapping shards can differ.
-type comparisonPlan struct{ before, after *shardPlan }
+type comparisonPlan struct {
+	before, after *shardPlan
+	// ancestors supplies further candidates if a restore lies between the cuts.
+	ancestors []*shardPlan
+}
 
 // shardPlan is the part of a comparisonPlan for one cut. The candidates for a change are the records of the pieces
 // from scanStart on, and unloggedKeys.
@@ -46,19 +50,17 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 	if plan.after, err = after.newShardPlan(ctx, slots, options.IncludesIDs); err != nil {
 		return plan, err
 	}
-	older, newer := plan.before, plan.after
-	isReversed := older.shard.AppliedIndex > newer.shard.AppliedIndex
-	if isReversed {
-		older, newer = newer, older
+	if before.Manifest.Generation != after.Manifest.Generation {
+		err = plan.narrowAcrossRestores(ctx, slots, options.IncludesIDs)
+		return plan, err
 	}
+	older, newer := plan.before, plan.after
 	// No piece records that a bucket of ids was retired.
-	hasRevivedIDs := options.IncludesIDs && plan.after.state.Header.GetOldestBucket() < plan.before.state.Header.GetOldestBucket()
-	if hasRevivedIDs || !newer.continuesChain(older) || !newer.listsExpiriesSince(older) {
+	if options.IncludesIDs && plan.after.state.Header.GetOldestBucket() < plan.before.state.Header.GetOldestBucket() {
 		return plan, nil
 	}
-	// These pieces follow a shared one, so none is a base, which would lack the tombstones.
-	newer.scanStart, older.scanStart = newer.findPiecesAfter(older.shard.AppliedIndex), len(older.shard.Pieces)
-	if isReversed {
+	isNarrowed := narrowToIncrements(older, newer)
+	if !isNarrowed || older.shard.AppliedIndex > newer.shard.AppliedIndex {
 		return plan, nil
 	}
 	newer.optionalEnd = newer.scanStart
@@ -71,6 +73,19 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 		}
 	}
 	return plan, nil
+}
+
+// narrowToIncrements restricts two plans, in either order, to the pieces between their cuts. It reports whether that is possible.
+func narrowToIncrements(older, newer *shardPlan) bool {
+	if older.shard.AppliedIndex > newer.shard.AppliedIndex {
+		older, newer = newer, older
+	}
+	if !newer.continuesChain(older) || !newer.listsExpiriesSince(older) {
+		return false
+	}
+	// These pieces follow a shared one, so none is a base, which would lack the tombstones.
+	newer.scanStart, older.scanStart = newer.findPiecesAfter(older.shard.AppliedIndex), len(older.shard.Pieces)
+	return true
 }
 
 func (s *Snapshot) newShardPlan(ctx context.Context, slots slotRange, includesIDs bool) (plan *shardPlan, err error) {
@@ -108,14 +123,20 @@ func (p *shardPlan) continuesChain(older *shardPlan) bool {
 
 // listsExpiriesSince reports whether unloggedKeys has every unwritten key that is expired in only one of p and older.
 func (p *shardPlan) listsExpiriesSince(older *shardPlan) bool {
-	header, olderHeader, due := &p.state.Header, &older.state.Header, &p.state.due
+	header, olderHeader := &p.state.Header, &older.state.Header
 	// An intent can stop the clock of its keys.
 	hasSameClocks := header.ClockMillis == olderHeader.ClockMillis && len(p.state.Intents)+len(older.state.Intents) == 0
 	if hasSameClocks || !header.HasExpiries && !olderHeader.HasExpiries {
 		return true
 	}
+	return p.listsExpiriesUntil(max(header.ClockMillis, olderHeader.ClockMillis))
+}
+
+// listsExpiriesUntil reports whether unloggedKeys has every stored key that is expired at clockMillis.
+func (p *shardPlan) listsExpiriesUntil(clockMillis int64) bool {
+	due := &p.state.due
 	isCurrent := due.AppliedIndex >= p.shard.Pieces[len(p.shard.Pieces)-1].AppliedIndex
-	return isCurrent && due.NextExpiryMillis > max(header.ClockMillis, olderHeader.ClockMillis)
+	return isCurrent && due.NextExpiryMillis > clockMillis
 }
 
 // findPiecesAfter returns the start of the shortest suffix of the chain that has every write after appliedIndex.

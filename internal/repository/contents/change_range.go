@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -14,8 +13,10 @@ type rangeComparison struct {
 	scan          *changeScan
 	slots         slotRange
 	before, after *shardReader
-	change        Change
-	err           error
+	// readers has before, after and those of comparisonPlan.ancestors.
+	readers []*shardReader
+	change  Change
+	err     error
 }
 
 // yieldChanges is an iter.Seq that sets r.err.
@@ -55,7 +56,7 @@ func (r *rangeComparison) yieldChanges(yield func(*Change) bool) {
 
 // findCandidate returns the first record key from target on that can differ, or nil.
 func (r *rangeComparison) findCandidate(target []byte) (candidate []byte, err error) {
-	for _, reader := range [...]*shardReader{r.before, r.after} {
+	for _, reader := range r.readers {
 		if reader.scanned.SeekGE(target) {
 			candidate = selectLowerKey(candidate, reader.scanned.Key())
 		} else if err := reader.scanned.Err(); err != nil {
@@ -133,7 +134,7 @@ type shardReader struct {
 	resolver     recordResolver
 	unloggedKeys [][]byte
 	// scanned, required and optional divide the chain, newest first.
-	scanned            *repository.Iterator
+	scanned            *chainIterator
 	required, optional *chainSeeker
 	// wasWritten is true if the last record that was read is in scanned, or has a committed intent.
 	wasWritten bool
@@ -153,9 +154,9 @@ func (p *shardPlan) newReader(ctx context.Context, slots slotRange) *shardReader
 	return &shardReader{
 		plan: p, unloggedKeys: selectKeys(p.unloggedKeys, slots),
 		resolver: recordResolver{slots: slots, state: &p.state.ShardState, cut: cutReader{ctx, p.snapshot}, resolution: p.resolution},
-		scanned:  p.snapshot.newPieceReader(pieces[p.scanStart:]).NewScanIterator(ctx, pieces[p.scanStart:], upperBound, scanBufferBytes),
-		required: p.snapshot.newChainSeeker(ctx, pieces[p.optionalEnd:p.scanStart]),
-		optional: p.snapshot.newChainSeeker(ctx, pieces[:p.optionalEnd]),
+		scanned:  p.snapshot.newChainIterator(ctx, pieces[p.scanStart:], slots, readsEveryRecord, upperBound),
+		required: p.snapshot.newChainSeeker(ctx, pieces[p.optionalEnd:p.scanStart], slots),
+		optional: p.snapshot.newChainSeeker(ctx, pieces[:p.optionalEnd], slots),
 	}
 }
 

@@ -106,6 +106,10 @@ func (s *changeScan) compareShards(ctx context.Context, before, after *Snapshot,
 			defer s.memory.Release(memoryBytes)
 			comparison := rangeComparison{scan: s, slots: part}
 			comparison.before, comparison.after = plan.newReaders(partContext, part)
+			comparison.readers = []*shardReader{comparison.before, comparison.after}
+			for _, ancestor := range plan.ancestors {
+				comparison.readers = append(comparison.readers, ancestor.newReader(partContext, part))
+			}
 			err := s.visitRange(comparison.yieldChanges)
 			return cmp.Or(comparison.err, err)
 		})

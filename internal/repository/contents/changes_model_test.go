@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -20,6 +21,11 @@ type modelCluster struct {
 	random *rand.Rand
 	source *repository.Repository
 	head   repository.Statement
+
+	// kind defaults to repository.KindPoint. isIdle turns the random steps and merges off.
+	kind   repository.Kind
+	isIdle bool
+	parent *repository.Manifest
 
 	generation   base.Generation
 	shards       []*modelShard
@@ -206,7 +212,7 @@ func (m *modelCluster) writePiece(shard *modelShard, afterIndex, overlapCount ui
 	records := map[string][]byte{}
 	maps.Copy(records, extra)
 	for key, value := range shard.records {
-		isSelected := afterIndex == 0 && value != nil || afterIndex > 0 && shard.writeIndexes[key]+overlapCount > afterIndex
+		isSelected := afterIndex == 0 && value != nil || afterIndex > 0 && shard.writeIndexes[key] > afterIndex-min(afterIndex, overlapCount)
 		if isSelected && !shard.header.IsOmitted([]byte(key)) {
 			records[key] = value
 		}
@@ -252,7 +258,9 @@ func (m *modelCluster) mergeShard(shard *modelShard) {
 // runUpload applies random steps, and then stores the pieces that writeShard writes in a pack of the upload id.
 func (m *modelCluster) runUpload(id string, writeShard func(*modelShard)) {
 	for range m.random.IntN(1 + m.random.IntN(80)) {
-		m.applyRandomStep()
+		if !m.isIdle {
+			m.applyRandomStep()
+		}
 	}
 	var err error
 	m.pack, err = m.source.NewPackWriter(m.t.Context(), id, "pack", nil)
@@ -271,10 +279,13 @@ func (m *modelCluster) runUpload(id string, writeShard func(*modelShard)) {
 
 func (m *modelCluster) publishCut() repository.Manifest {
 	now, id := time.Now(), repository.FormatID("c", 2*m.head.Number+2)
-	m.runUpload(repository.FormatID("c", 2*m.head.Number+1), m.mergeShard)
+	if !m.isIdle {
+		m.runUpload(repository.FormatID("c", 2*m.head.Number+1), m.mergeShard)
+	}
 	m.runUpload(id, m.exportShard)
 	cut := &repository.Cut{IsRecoveryPoint: true, Manifest: repository.Manifest{
-		ID: id, Kind: repository.KindPoint, Generation: m.generation, ShardCount: len(m.shards), CutTime: now, CutStartTime: now, CutEndTime: now,
+		ID: id, Kind: cmp.Or(m.kind, repository.KindPoint), Parent: m.parent,
+		Generation: m.generation, ShardCount: len(m.shards), CutTime: now, CutStartTime: now, CutEndTime: now,
 	}}
 	for _, shard := range m.shards {
 		cut.Shards = append(cut.Shards, shard.entry)

@@ -21,7 +21,7 @@ type cursor struct {
 	// shard, and the cursor reads on so that a record beyond the shard is an error.
 	upperBound []byte
 
-	iterator *repository.Iterator
+	iterator *chainIterator
 	// hasStored is true if iterator is at a record, and isConsumed if that record has been used.
 	hasStored, isConsumed bool
 	err                   error
@@ -52,11 +52,7 @@ func (s *Snapshot) newCursor(ctx context.Context, slots slotRange, pattern readP
 	if slots.end < s.getSlotRange(id).end {
 		c.upperBound = record.AppendKey(nil, slots.end, record.KindHeader, nil)
 	}
-	if pattern == readsEveryRecord {
-		c.iterator = repository.NewPieceReader(s.repository).NewScanIterator(ctx, c.shard.Pieces, c.upperBound, scanBufferBytes)
-	} else {
-		c.iterator = repository.NewPieceReader(s.repository).NewIterator(ctx, c.shard.Pieces)
-	}
+	c.iterator = s.newChainIterator(ctx, c.shard.Pieces, slots, pattern, c.upperBound)
 	return c
 }
 
@@ -95,7 +91,7 @@ func (c *cursor) nextRecord() bool {
 			return c.fail(c.iterator.Err())
 		}
 		isStored := c.hasStored && (len(c.effects) == 0 || bytes.Compare(c.iterator.Key(), c.effects[0].recordKey) <= 0)
-		var stored *repository.Iterator
+		var stored *chainIterator
 		switch {
 		case isStored:
 			c.recordKey, stored = c.iterator.Key(), c.iterator

@@ -52,7 +52,7 @@ func (s *Snapshot) AnswerQuery(ctx context.Context, query Query) ([]StoredRecord
 	if err != nil {
 		return nil, err
 	}
-	data, found, err := repository.NewPieceReader(s.repository).LookUpRecord(ctx, shard.Pieces, query.RecordKey)
+	data, found, err := s.lookUpRecord(ctx, shard.Pieces, query.RecordKey)
 	if !found {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -35,7 +34,7 @@ func (r *recordResolver) moveTo(recordKey []byte) {
 
 // resolve decodes the record at r.recordKey and applies the effects on it. stored is at that record, or is
 // nil if no piece has it. It reports whether the record exists afterwards.
-func (r *recordResolver) resolve(stored *repository.Iterator) (exists bool, err error) {
+func (r *recordResolver) resolve(stored *chainIterator) (exists bool, err error) {
 	isStored := stored != nil && !stored.IsTombstone()
 	var name []byte
 	r.slot, r.kind, name, err = record.ParseKey(r.recordKey)

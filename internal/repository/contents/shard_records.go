@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -37,6 +36,9 @@ func (s *Snapshot) FollowCut(previous *Snapshot) {
 	})
 	if previous != nil {
 		s.inheritedRecords = previous.shardRecords
+		if s.parent != nil && previous.parent != nil && s.parent.Manifest.ID == previous.parent.Manifest.ID {
+			s.parent = previous.parent
+		}
 	}
 }
 
@@ -46,9 +48,9 @@ func (s *Snapshot) readShardInBatch(ctx context.Context, id base.ShardID) (repos
 	shards, err := s.chainBatches.LoadValue(first, func() (shards []repository.Shard, err error) {
 		last := min(first+chainBatchCount-1, base.ShardID(s.Manifest.ShardCount))
 		err = s.repository.VisitShardRange(ctx, s.Manifest, first, last, func(shard repository.Shard) error {
-			shard.Pieces = slices.Clone(shard.Pieces)
+			shard, err := s.addParentPiece(ctx, shard)
 			shards = append(shards, shard)
-			return nil
+			return err
 		})
 		return shards, err
 	})
@@ -77,6 +79,9 @@ func (s *Snapshot) readShardRecords(ctx context.Context, shard repository.Shard)
 func (s *Snapshot) applyShardRecords(ctx context.Context, records shardRecords, id base.ShardID, pieces []repository.Piece) (shardRecords, error) {
 	firstSlot, byteCount := s.getSlotRange(id).start, int64(0)
 	upperBound, dueKeysKey := record.AppendKey(nil, firstSlot, record.KindValue, nil), record.AppendDueKeysKey(nil, firstSlot)
+	if startsWithParent(pieces) {
+		pieces = pieces[1:] // It has no shard-level record.
+	}
 	iterator := s.newPieceReader(pieces).NewLookupIterator(ctx, pieces)
 	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
 		slot, kind, name, err := record.ParseKey(iterator.Key())

@@ -40,6 +40,9 @@ type Snapshot struct {
 	// These caches are nil without FollowCut. The keys of chainBatches are first shards, and the others the last pieces of chains.
 	chainBatches                   *repository.Cache[base.ShardID, []repository.Shard]
 	shardRecords, inheritedRecords *repository.Cache[repository.Piece, shardRecords]
+	// parent is the open Manifest.Parent, or nil. parentPieces is set in a parent, and has the piece that stands for each of its shards.
+	parent       *Snapshot
+	parentPieces []lazyValue[repository.Piece]
 	// exactComparisonBytes is the constant of that name, except in tests.
 	exactComparisonBytes int64
 	// format1Shards has all shards of format 1, whose tables can only be read whole.
@@ -83,6 +86,13 @@ func OpenManifest(ctx context.Context, source *repository.Repository, manifest r
 		pendingStates: repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
 		states:        make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
 	}
+	if manifest.Parent != nil {
+		parent, err := OpenManifest(ctx, snapshot.repository, *manifest.Parent)
+		if err != nil {
+			return nil, err
+		}
+		snapshot.parent, parent.source, parent.parentPieces = parent, source, make([]lazyValue[repository.Piece], manifest.ShardCount)
+	}
 	if len(manifest.Tables) > 0 {
 		return snapshot, nil
 	}
@@ -94,7 +104,7 @@ func OpenManifest(ctx context.Context, source *repository.Repository, manifest r
 	return snapshot, nil
 }
 
-// ReadShard returns a shard with its whole chain, which is read-only.
+// ReadShard returns a shard with its whole chain, which is read-only. Its base has no pack if it is inherited from a parent cut.
 func (s *Snapshot) ReadShard(ctx context.Context, id base.ShardID) (repository.Shard, error) {
 	if id >= 1 && int(id) <= len(s.format1Shards) {
 		return s.format1Shards[id-1], nil
@@ -104,20 +114,36 @@ func (s *Snapshot) ReadShard(ctx context.Context, id base.ShardID) (repository.S
 	}
 	return s.chains.LoadValue(id, func() (repository.Shard, error) {
 		shard, err := s.repository.ReadShard(ctx, s.Manifest, id)
-		shard.Pieces = slices.Clone(shard.Pieces) // The array also holds the dropped pieces.
-		return shard, err
+		if err != nil {
+			return shard, err
+		}
+		return s.addParentPiece(ctx, shard)
 	})
 }
 
 // VisitShards calls visit for each shard in order, with its whole chain.
 func (s *Snapshot) VisitShards(ctx context.Context, visit func(repository.Shard) error) (err error) {
 	if s.format1Shards == nil {
-		return s.repository.VisitShards(ctx, s.Manifest, visit)
+		return s.repository.VisitShards(ctx, s.Manifest, func(shard repository.Shard) error {
+			shard, err := s.addParentPiece(ctx, shard)
+			if err != nil {
+				return err
+			}
+			return visit(shard)
+		})
 	}
 	for index := 0; index < len(s.format1Shards) && err == nil; index++ {
 		err = visit(s.format1Shards[index])
 	}
 	return err
+}
+
+// VisitStoredChains passes every stored piece that the cut needs, as repository.VisitNeededChains does.
+func (s *Snapshot) VisitStoredChains(ctx context.Context, visit func(repository.Shard) error) error {
+	if s.format1Shards != nil {
+		return s.VisitShards(ctx, visit)
+	}
+	return s.repository.VisitNeededChains(ctx, s.Manifest, visit)
 }
 
 // EstimateScanBytes returns the memory of one call of ScanRecords while it reads shard.
@@ -128,7 +154,7 @@ func EstimateScanBytes(shard repository.Shard) int64 {
 // CheckPacks returns an error unless every pack exists with its expected size. It reads none of them.
 func (s *Snapshot) CheckPacks(ctx context.Context) error {
 	packs := make(map[repository.Pack]struct{})
-	err := s.VisitShards(ctx, func(shard repository.Shard) error {
+	err := s.VisitStoredChains(ctx, func(shard repository.Shard) error {
 		for _, piece := range shard.Pieces {
 			packs[piece.Pack] = struct{}{}
 		}
@@ -168,7 +194,7 @@ func (s *Snapshot) OpenShardState(id base.ShardID) base.Source {
 		if err != nil {
 			return err
 		}
-		iterator := repository.NewPieceReader(s.repository).NewScanIterator(ctx, shard.Pieces, nil, scanBufferBytes)
+		iterator := s.newChainIterator(ctx, shard.Pieces, s.getSlotRange(id), readsEveryRecord, nil)
 		for iterator.Next() {
 			if iterator.IsTombstone() || state.Header.IsOmitted(iterator.Key()) {
 				continue

@@ -56,7 +56,7 @@ func (s *Snapshot) findStagedCommits(ctx context.Context, chain []repository.Pie
 		return nil, err
 	}
 	recordKeys := map[string][]byte{}
-	records := bucketReader{seekers: map[string]*chainSeeker{}, newSeeker: func() *chainSeeker { return s.newChainSeeker(ctx, chain) }}
+	records := bucketReader{seekers: map[string]*chainSeeker{}, newSeeker: func() *chainSeeker { return s.newChainSeeker(ctx, chain, slots) }}
 	for _, key := range grantedIDs {
 		id := key[record.PrefixLength:]
 		slot := base.ComputeSlot(id)

@@ -176,6 +176,13 @@ func (n restoreNode) RecordRestore(_ context.Context, restored snapshot.RestoreR
 	return nil
 }
 
+// SetStagedRestore does nothing, so each generation starts with a full copy. Package nodesim covers parents.
+func (restoreNode) SetStagedRestore(context.Context, snapshot.StagedRestore) error { return nil }
+
+func (restoreNode) UploadStagedShards(context.Context, base.Generation, base.NodeID, []base.ShardID) (isDone bool, err error) {
+	return true, nil
+}
+
 func (restoreNode) GetStatus(context.Context) (snapshot.Status, error) {
 	return snapshot.Status{Series: clusterID}, nil
 }

@@ -109,6 +109,7 @@ func (e *Engine) trimChangeLogs() {
 			changeLogOverflowsCounter.Inc()
 		}
 	}
+	e.checkpoints.changeLogBytes.Store(usedBytes)
 	changeLogBytesGauge.Set(float64(usedBytes))
 	e.changeFiles.deleteGarbage()
 }

@@ -110,6 +110,7 @@ func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 			continue
 		}
 		damagedGroupsCounter.Inc()
+		e.checkpoints.noteDamage(g.id.Shard())
 		slog.Error("a replica's files are damaged", "group", g.id, "error", cause.Error())
 		if e.damage.handler != nil {
 			go e.damage.handler(g.id, cause)

@@ -38,6 +38,7 @@ type Engine struct {
 	databases         atomic.Pointer[[]*database]
 	lastDatabase      atomic.Uint32
 	databaseDeletions sync.WaitGroup
+	checkpoints       checkpointStore
 
 	reads           readStatistics
 	prefetchHelpers *semaphore.Weighted
@@ -110,6 +111,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e.databases.Store(new([]*database))
 	e.lifetime, e.stop = context.WithCancel(context.Background())
+	e.checkpoints.engine, e.checkpoints.spaceWakeups = e, make(chan struct{}, 1)
 	e.flusher.initialize(e, options.MemoryBytes/2)
 	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/8, time.Now()
 	if err := e.openDirectory(); err != nil {
@@ -122,6 +124,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.refreshSnapshot()
 	e.background.Go(e.flusher.run)
 	e.background.Go(e.refreshFileSets)
+	e.background.Go(e.checkpoints.freeSpace)
 	e.startSorting()
 	e.startMaintenance()
 	return e, nil
@@ -208,6 +211,7 @@ func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
 		e.stop()
 		e.background.Wait()
+		e.checkpoints.closeReader()
 		if e.Err() == nil {
 			err = e.Flush()
 		}

@@ -67,7 +67,7 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 		snapshot, files := acquireFileSet(engine)
 		for range 300 {
 			key := keyspace(1+random.Uint32N(engine.lastKeyspace.Load()+1)).encodeKey(sectionRecords, formatKey(random.IntN(keyCount)))
-			expected, expectedResult, err := snapshot.databases[0].getFromPebble(key)
+			expected, expectedResult, err := getFromPebble(snapshot.databases[0].Snapshot, key)
 			isStored := expectedResult == pebbleutil.LookupFound
 			requireNoError(t, err)
 			value, result := files.Get(key)

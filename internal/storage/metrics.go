@@ -39,6 +39,12 @@ var (
 	changeLogBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stillpoint_storage_change_log_bytes", Help: "Size of the retained changes of all replicas.",
 	})
+	checkpointsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_storage_checkpoints", Help: "Local checkpoints, from which a restore can start.",
+	})
+	checkpointBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_storage_checkpoint_bytes", Help: "Size of the sstables that only checkpoints retain.",
+	})
 	changeLogOverflowsCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_storage_change_log_overflows_total", Help: "Flushed changes that backup still needed, and that a limit of the change log has dropped.",
 	})

@@ -51,6 +51,8 @@ func (e *Engine) openDatabases() error {
 	if err := errors.Join(fileSystem.RemoveAll(e.getStagingPath()), fileSystem.MkdirAll(e.getStagingPath(), 0o700)); err != nil {
 		return err
 	}
+	e.checkpoints.load()
+	e.checkpoints.deleteWhileSpaceIsShort()
 	lastFileNumber, err := e.changeFiles.open(fileSystem, fileSystem.PathJoin(e.directory, "changes"))
 	if err != nil {
 		return err

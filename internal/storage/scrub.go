@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,7 +40,30 @@ func (s *scrubber) scrubDueFiles() error {
 	for d := range s.engine.yieldDatabases {
 		errs = append(errs, d.scrubDueFiles(start, s.lastTime))
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, s.engine.checkpoints.scrubDueFiles(start, s.lastTime))...)
+}
+
+// scrubDueFiles verifies the sstables that only checkpoints have, and deletes the checkpoints of a damaged one.
+func (s *checkpointStore) scrubDueFiles(start, end time.Time) (err error) {
+	e := s.engine
+	for file, last := range s.listRetainedFiles() {
+		if e.lifetime.Err() != nil || !isScrubDue(file.Number, e.options.ScrubInterval, start, end) {
+			continue
+		}
+		path := s.getPath(last.Number, fmt.Sprintf("%06d.sst", file.Number))
+		verifyErr := e.verifyFile(path, &pebble.SSTableInfo{})
+		if !isCorruption(verifyErr) {
+			err = cmp.Or(err, verifyErr)
+			continue
+		}
+		slog.Error("deleting the checkpoints of a damaged file", "path", path, "error", verifyErr.Error())
+		for _, checkpoint := range e.ListCheckpoints() {
+			if slices.Contains(checkpoint.Files, file) {
+				s.deleteCheckpoint(checkpoint.Number, "it is damaged")
+			}
+		}
+	}
+	return err
 }
 
 func (d *database) scrubDueFiles(start, end time.Time) error {
@@ -55,20 +80,25 @@ func (d *database) scrubDueFiles(start, end time.Time) error {
 }
 
 func (d *database) scrubFile(info *pebble.SSTableInfo) error {
-	e, path := d.engine, d.files.GetPath(info)
-	file, err := e.options.FileSystem.Open(path, vfs.RandomReadsOption)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // A compaction has read and replaced it.
-	} else if err != nil {
-		return err
-	}
-	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
-	err = d.files.VerifyFile(&scrubbedFile{File: file, engine: e}, info)
-	if e.lifetime.Err() == nil && isCorruption(err) {
+	path := d.files.GetPath(info)
+	err := d.engine.verifyFile(path, info)
+	if isCorruption(err) {
 		d.reportFileDamage(getFileBounds(info.Smallest.UserKey, info.Largest.UserKey), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
 		return nil
 	}
 	return err
+}
+
+func (e *Engine) verifyFile(path string, info *pebble.SSTableInfo) error {
+	file, err := e.options.FileSystem.Open(path, vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A compaction has read and replaced it, or its checkpoint has expired.
+	} else if err != nil {
+		return err
+	}
+	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
+	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e}, info)
+	return cmp.Or(e.lifetime.Err(), err)
 }
 
 // scrubbedFile paces its reads, and leaves the page cache when it is closed.

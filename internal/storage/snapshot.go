@@ -87,6 +87,7 @@ func (e *Engine) newSnapshot() *sharedSnapshot {
 		}
 	}
 	e.areSizesCurrent.Store(false)
+	syncutil.Wake(e.checkpoints.spaceWakeups)
 	return snapshot
 }
 
@@ -148,7 +149,7 @@ func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, re
 	value, result = s.getFiles(space).Get(key)
 	if result == pebbleutil.LookupUnknown {
 		releaseMemory := s.engine.files.ReserveReadMemory(s.engine.estimateLargeValueBytes(space))
-		value, result, err = s.findDatabase(space).getFromPebble(key)
+		value, result, err = getFromPebble(s.findDatabase(space).Snapshot, key)
 		releaseMemory()
 	}
 	s.engine.reads.record(start, len(value))
@@ -161,8 +162,8 @@ func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, re
 	return value, result, nil
 }
 
-func (s *databaseSnapshot) getFromPebble(key []byte) ([]byte, pebbleutil.LookupResult, error) {
-	value, closer, err := s.Get(key)
+func getFromPebble(reader pebble.Reader, key []byte) ([]byte, pebbleutil.LookupResult, error) {
+	value, closer, err := reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, pebbleutil.LookupAbsent, nil
 	} else if err != nil {

@@ -161,7 +161,7 @@ func (d *Directory) LoadIdentity() (Identity, error) {
 }
 
 func readIdentity(fileSystem vfs.FS, path string) (Identity, error) {
-	payload, err := readChecksummedFile(fileSystem, path)
+	payload, err := ReadChecksummedFile(fileSystem, path)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -185,12 +185,12 @@ func (d *Directory) SaveIdentity(identity Identity) error {
 	if err != nil {
 		return err
 	}
-	return writeChecksummedFile(d.fileSystem, d.GetPath(identityName), payload)
+	return WriteChecksummedFile(d.fileSystem, d.GetPath(identityName), payload)
 }
 
 // ReadTopology returns the payload last given to SaveTopology, or nil if there is none.
 func (d *Directory) ReadTopology() ([]byte, error) {
-	payload, err := readChecksummedFile(d.fileSystem, d.GetPath(topologyName))
+	payload, err := ReadChecksummedFile(d.fileSystem, d.GetPath(topologyName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -199,7 +199,7 @@ func (d *Directory) ReadTopology() ([]byte, error) {
 
 // SaveTopology durably replaces the cached topology. Calls must not be concurrent.
 func (d *Directory) SaveTopology(payload []byte) error {
-	return writeChecksummedFile(d.fileSystem, d.GetPath(topologyName), payload)
+	return WriteChecksummedFile(d.fileSystem, d.GetPath(topologyName), payload)
 }
 
 // Quarantine atomically moves the node's state aside, and returns its new path. The next

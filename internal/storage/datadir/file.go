@@ -20,7 +20,8 @@ func formatTrailer(payload []byte) []byte {
 	return fmt.Appendf(nil, "\n%08x\n", crc32.ChecksumIEEE(payload))
 }
 
-func readChecksummedFile(fileSystem vfs.FS, path string) ([]byte, error) {
+// ReadChecksummedFile returns the payload of WriteChecksummedFile. Damage causes an error that wraps base.ErrCorrupt.
+func ReadChecksummedFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	data, err := durable.ReadFile(fileSystem, path)
 	if err != nil {
 		return nil, err
@@ -32,8 +33,8 @@ func readChecksummedFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return payload, nil
 }
 
-// writeChecksummedFile atomically and durably replaces the file at path.
-func writeChecksummedFile(fileSystem vfs.FS, path string, payload []byte) error {
+// WriteChecksummedFile atomically and durably replaces the file at path.
+func WriteChecksummedFile(fileSystem vfs.FS, path string, payload []byte) error {
 	return durable.ReplaceFile(fileSystem, path, slices.Concat(payload, formatTrailer(payload)))
 }
 
@@ -43,10 +44,10 @@ func (d *Directory) syncDirectory(path string) error {
 
 // ReadFile returns the payload of a file of WriteFile. Damage causes an error that wraps base.ErrCorrupt.
 func (d *Directory) ReadFile(name string) ([]byte, error) {
-	return readChecksummedFile(d.fileSystem, d.GetPath(name))
+	return ReadChecksummedFile(d.fileSystem, d.GetPath(name))
 }
 
 // WriteFile atomically and durably replaces a checksummed file in the node's current state.
 func (d *Directory) WriteFile(name string, payload []byte) error {
-	return writeChecksummedFile(d.fileSystem, d.GetPath(name), payload)
+	return WriteChecksummedFile(d.fileSystem, d.GetPath(name), payload)
 }

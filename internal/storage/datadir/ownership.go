@@ -24,7 +24,7 @@ func describeOwner(identity Identity) string {
 func (s QuarantinedState) ReadOwnerToken() string {
 	for _, name := range [...]string{engineName, logName} {
 		var token, clusterID string
-		owner, _ := readChecksummedFile(s.getFileSystem(), filepath.Join(s.Path, name, ownerName)) // Parsing then fails too.
+		owner, _ := ReadChecksummedFile(s.getFileSystem(), filepath.Join(s.Path, name, ownerName)) // Parsing then fails too.
 		if _, err := fmt.Sscanf(string(owner), ownerFormat, &token, &clusterID); err == nil {
 			return token
 		}

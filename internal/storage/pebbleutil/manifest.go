@@ -122,3 +122,19 @@ func (f *manifestFile) Close() error {
 	_ = f.lengthFile.Close() // Each write was synced.
 	return f.File.Close()
 }
+
+// LinkDatabase durably adds the closed database in source to the directory target. It leaves out the files that are
+// modified in place. Pebble appends only to a manifest that the same Open has created.
+func LinkDatabase(fileSystem vfs.FS, source, target string) error {
+	names, err := fileSystem.List(source)
+	for _, name := range names {
+		isImmutable := strings.HasSuffix(name, ".sst") || strings.HasPrefix(name, "MANIFEST-") || strings.HasPrefix(name, "marker.")
+		if err == nil && isImmutable {
+			err = vfs.LinkOrCopy(fileSystem, fileSystem.PathJoin(source, name), fileSystem.PathJoin(target, name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return durable.SyncAndClose(fileSystem.OpenDir(target))
+}

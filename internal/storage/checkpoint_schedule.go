@@ -1,0 +1,132 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// A restore reads the changes since a checkpoint from the repository, so the schedule follows their size
+// (journal/checkpoints.md).
+const (
+	// Any change gets a checkpoint within maxCheckpointInterval, and within 1/minCheckpointsPerWindow of the window.
+	maxCheckpointInterval   = 10 * time.Minute
+	minCheckpointsPerWindow = 12
+	// Changes of 1/checkpointChangeDivisor of the data, or of maxUncheckpointedBytes, get one sooner.
+	checkpointChangeDivisor = 100
+	maxUncheckpointedBytes  = 1 << 30
+	// While writes continue, that waits for minCheckpointInterval and for minBusyFlushBytes in each flushed file.
+	// Once they pause, minIdleFlushBytes suffice.
+	minCheckpointInterval                = 15 * time.Second
+	minBusyFlushBytes, minIdleFlushBytes = 256 << 10, 1 << 10
+)
+
+// CheckpointPolicy says which checkpoints the engine creates and keeps.
+type CheckpointPolicy struct {
+	// Window is the period up to now for each moment of which an earlier checkpoint is kept. With 0, none is.
+	Window time.Duration
+	// Generation is that of new checkpoints. Epoch is stored in them, and is opaque to the engine.
+	Generation base.Generation
+	Epoch      uint64
+	// MaxDelay bounds the random delay of a checkpoint, which keeps nodes under equal load from flushing together.
+	MaxDelay time.Duration
+}
+
+// SetCheckpointPolicy applies policy from the next second on. Until its first call, no checkpoint is created or expires.
+func (e *Engine) SetCheckpointPolicy(policy CheckpointPolicy) { e.checkpoints.policy.Store(&policy) }
+
+// checkpointBacklog describes the groups of a generation, relative to its last checkpoint.
+type checkpointBacklog struct {
+	// age counts from the last checkpoint or, if isFirst, from when the generation was first seen.
+	age                                  time.Duration
+	isFirst, isIdle                      bool
+	groupCount, totalBytes, changedBytes int64
+}
+
+func (b checkpointBacklog) isDue(window time.Duration) bool {
+	largeBytes := min(b.totalBytes/checkpointChangeDivisor, maxUncheckpointedBytes)
+	switch {
+	case b.groupCount == 0:
+		return false
+	case b.changedBytes == 0 && !b.isFirst:
+		return b.age >= window // The last one may retain deleted values that a compaction has since removed.
+	case b.age >= min(maxCheckpointInterval, window/minCheckpointsPerWindow):
+		return true
+	case b.isFirst && b.age >= minCheckpointInterval:
+		return true
+	case b.isIdle || b.isFirst:
+		return b.changedBytes >= max(largeBytes, b.groupCount*minIdleFlushBytes)
+	default:
+		return b.age >= minCheckpointInterval && b.changedBytes >= max(largeBytes, b.groupCount*minBusyFlushBytes)
+	}
+}
+
+// checkpointScheduler creates each due checkpoint after a random delay and one paced flush.
+type checkpointScheduler struct {
+	store      *checkpointStore
+	generation base.Generation
+	// lastTime is that of the last checkpoint of generation in this process, or else when generation was first seen.
+	lastTime time.Time
+	// writeIndexSum changes with each write to generation.
+	writeIndexSum uint64
+	// flushTime is zero unless a checkpoint is due. isFlushing is set once that time has come.
+	flushTime  time.Time
+	isFlushing bool
+}
+
+// runStep is called every maintenanceInterval.
+func (c *checkpointScheduler) runStep() error {
+	s, policy := c.store, c.store.policy.Load()
+	if err := s.removeDamagedShards(); err != nil || policy == nil {
+		return err
+	}
+	defer s.applyRetention(policy.Window)
+	if policy.Generation != c.generation {
+		*c = checkpointScheduler{store: s, generation: policy.Generation, lastTime: time.Now()}
+	}
+	switch {
+	case policy.Window == 0 || !s.hasSpaceForNewCheckpoint():
+		c.flushTime, c.isFlushing = time.Time{}, false
+		return nil
+	case c.isFlushing && !s.engine.flusher.isSweepRequested.Load():
+		c.flushTime, c.isFlushing, c.lastTime = time.Time{}, false, time.Now()
+		return s.createCheckpoint(*policy)
+	case c.flushTime.IsZero() && c.measureBacklog().isDue(policy.Window):
+		c.flushTime = time.Now().Add(rand.N(policy.MaxDelay+1) - maintenanceInterval)
+	}
+	if !c.isFlushing && !c.flushTime.IsZero() && time.Now().After(c.flushTime) {
+		c.isFlushing = true
+		s.engine.RequestFlush()
+	}
+	return nil
+}
+
+func (c *checkpointScheduler) measureBacklog() checkpointBacklog {
+	e, last := c.store.engine, &Checkpoint{}
+	for _, checkpoint := range slices.Backward(e.ListCheckpoints()) {
+		if checkpoint.Generation == c.generation {
+			last = checkpoint
+			break
+		}
+	}
+	backlog := checkpointBacklog{age: time.Since(c.lastTime), isFirst: last.Number == 0}
+	var writeIndexSum uint64
+	for _, listed := range e.listShardGroups(c.generation) {
+		g := listed.group
+		groupBytes := e.EstimateGroupBytes(g.id)
+		changedBytes, err := g.EstimateChangeBytes(last.Shards[g.id.Shard()].Index)
+		if err != nil || !last.HasShard(g.id.Shard()) {
+			changedBytes = groupBytes
+		}
+		g.mutex.Lock()
+		if g.damage == nil && !g.descriptor.isExpiryIndexIncomplete {
+			writeIndexSum += g.lastWriteIndex
+			backlog.groupCount, backlog.totalBytes, backlog.changedBytes = backlog.groupCount+1, backlog.totalBytes+groupBytes, backlog.changedBytes+changedBytes
+		}
+		g.mutex.Unlock()
+	}
+	backlog.isIdle, c.writeIndexSum = writeIndexSum == c.writeIndexSum, writeIndexSum
+	return backlog
+}

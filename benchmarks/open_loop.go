@@ -21,7 +21,6 @@ const (
 	streamStartDelay = 300 * time.Millisecond
 	sendInterval     = time.Millisecond
 	maxSendBytes     = 256 << 10
-	resendBackoff    = 50 * time.Millisecond
 	// maxUnansweredCount exceeds what the socket buffers of one connection hold.
 	maxUnansweredCount = 1 << 17
 	// A request that is maxSendDelay behind its schedule is dropped, so that a run ends on time.
@@ -63,8 +62,8 @@ type stream struct {
 	rateFraction float64
 	// appendRequest must give the same request for the same index.
 	appendRequest func(buffer []byte, index int32) (_ []byte, isExcluded bool)
-	// shouldResend repeats a request that got TRYAGAIN or UNKNOWN, after resendBackoff.
-	shouldResend bool
+	// A request that gets TRYAGAIN or UNKNOWN is repeated after resendBackoff, until resendTimeout after it was first due.
+	resendBackoff, resendTimeout time.Duration
 
 	answered, dropped []exchange
 	sent, resends     chan exchange
@@ -83,10 +82,10 @@ func runStreams(ctx context.Context, startTime time.Time, phases []loadPhase, st
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
 			dueTimes := s.listDueTimes(phases)
 			s.answered, s.sent = make([]exchange, 0, len(dueTimes)), make(chan exchange, min(len(dueTimes), maxUnansweredCount))
-			if s.shouldResend {
+			if s.resendTimeout > 0 {
 				s.resends = make(chan exchange, len(dueTimes))
 			}
-			group.Go(func() error { return s.readReplies(ctx, socket, startTime) })
+			group.Go(func() error { return s.readReplies(ctx, socket, startTime, dueTimes) })
 			defer close(s.sent)
 			return s.writeRequests(ctx, socket, startTime, dueTimes)
 		})
@@ -140,7 +139,7 @@ func (s *stream) writeRequests(ctx context.Context, socket net.Conn, startTime t
 			return err
 		}
 		delay := sendInterval
-		if index < len(dueTimes) && !s.shouldResend {
+		if index < len(dueTimes) && s.resendTimeout == 0 {
 			delay = min(max(delay, dueTimes[index]-time.Since(startTime)), time.Second)
 		}
 		if len(buffer) < maxSendBytes {
@@ -150,7 +149,7 @@ func (s *stream) writeRequests(ctx context.Context, socket net.Conn, startTime t
 	return ctx.Err()
 }
 
-func (s *stream) readReplies(ctx context.Context, socket net.Conn, startTime time.Time) error {
+func (s *stream) readReplies(ctx context.Context, socket net.Conn, startTime time.Time, dueTimes []time.Duration) error {
 	reader := resp.NewReplyReader(socket)
 	for request := range s.sent {
 		reply, err := reader.ReadReply()
@@ -169,12 +168,13 @@ func (s *stream) readReplies(ctx context.Context, socket net.Conn, startTime tim
 			return fmt.Errorf("request %d to %s returned %v", request.requestIndex, s.address, reply)
 		}
 		s.answered = append(s.answered, request)
-		if !s.shouldResend || request.outcome != outcomeRefused && request.outcome != outcomeUnknown {
+		hasTimedOut := request.replyTime-dueTimes[request.requestIndex] >= s.resendTimeout
+		if hasTimedOut || request.outcome != outcomeRefused && request.outcome != outcomeUnknown {
 			s.unfinishedCount.Add(-1)
 			continue
 		}
 		select {
-		case s.resends <- exchange{dueTime: request.replyTime + resendBackoff, requestIndex: request.requestIndex, isResend: true}:
+		case s.resends <- exchange{dueTime: request.replyTime + s.resendBackoff, requestIndex: request.requestIndex, isResend: true}:
 		case <-ctx.Done():
 		}
 	}
@@ -193,6 +193,15 @@ func listExchanges(streams []*stream) iter.Seq[exchange] {
 			}
 		}
 	}
+}
+
+func countSuccesses(streams []*stream, start, end time.Duration) (count float64) {
+	for next := range listExchanges(streams) {
+		if next.outcome == outcomeSucceeded && next.replyTime >= start && next.replyTime < end {
+			count++
+		}
+	}
+	return count
 }
 
 // delays is in ascending order.

@@ -30,6 +30,8 @@ const (
 	overloadSnapshotInterval           = 5 * time.Second
 	refusalDeadline                    = 100 * time.Millisecond
 	recoveryInterval                   = 100 * time.Millisecond
+	// immediateResendTimeout is how long a client without backoff resends a request.
+	immediateResendTimeout = time.Second
 	// cappedNetworkRate is shared by all traffic between the nodes.
 	cappedNetworkRate = "100mbit"
 )
@@ -43,6 +45,12 @@ func listOverloadScenarios() []scenario {
 	return []scenario{
 		{"overload/three-times-peak", overloadRun{concurrency: 8192, normalLoad: 0.5}.measure},
 		{"overload/three-times-peak-merchant", overloadRun{concurrency: 8192, normalLoad: 0.5, merchantFraction: 0.5}.measure},
+		{"overload/immediate-resends", overloadRun{concurrency: 8192, normalLoad: 0.5, resendTimeout: immediateResendTimeout}.measure},
+		{"overload/plain-writes", overloadRun{concurrency: 8192, normalLoad: 0.5, resendTimeout: immediateResendTimeout, isPlain: true}.measure},
+		{"overload/beside-a-flood", func(t *trial) error { return t.withConfinedCluster(t.measureFlood) }},
+		{"overload/beside-scans", func(t *trial) error {
+			return t.withConfinedCluster(func(s system) error { return t.measureScans(s, "1000") })
+		}},
 		{"overload/capped-network", overloadRun{concurrency: 2048, normalLoad: 1.5, isCapped: true}.measure},
 		{"overload/client-pause", func(t *trial) error { return t.withConfinedCluster(t.measureClientPause) }},
 	}
@@ -54,7 +62,7 @@ func (t *trial) withConfinedCluster(measure func(system) error) error {
 	return t.withStillpoint(options, clusterclient.Options{}, measure)
 }
 
-// overloadRun offers three times the peak, and resends nothing. The peak is that of a closed loop on
+// overloadRun offers three times the peak. The peak is that of a closed loop on
 // another new cluster, with the same duration and snapshots, because the rate falls as the data grows.
 type overloadRun struct {
 	concurrency int
@@ -64,13 +72,17 @@ type overloadRun struct {
 	merchantFraction float64
 	// isCapped limits the network during the closed loop and the overload.
 	isCapped bool
+	// resendTimeout is that of each stream, which has no backoff.
+	resendTimeout time.Duration
+	// isPlain is that of the transferMix.
+	isPlain bool
 }
 
 func (r overloadRun) measure(t *trial) error {
 	if name, _ := exec.CommandContext(t.ctx, "ip", "netns", "identify").Output(); r.isCapped && strings.TrimSpace(string(name)) == "" {
 		return errors.New("this scenario limits the loopback interface, so it runs only under `ip netns exec`; see docs/benchmarking.md")
 	}
-	mix := &transferMix{listAllAccounts(), r.merchantFraction / 2, r.merchantFraction / 2}
+	mix := &transferMix{listAllAccounts(), r.merchantFraction / 2, r.merchantFraction / 2, r.isPlain}
 	var peakRate float64
 	err := t.withConfinedCluster(func(s system) error {
 		return t.runWithSnapshots(s, "closed_loop_", *overloadDuration, r.isCapped, func(_ context.Context, startTime time.Time) error {
@@ -86,19 +98,16 @@ func (r overloadRun) measure(t *trial) error {
 		normalRate, overloadEnd := r.normalLoad*peakRate, baselineDuration+*overloadDuration
 		phases := []loadPhase{{baselineDuration, normalRate, false}, {*overloadDuration, 3 * peakRate, false}, {recoveryDuration, normalRate, false}}
 		streams := mix.newStreams(s, s.ListClientAddresses(), 4, 1, nil)
+		for _, next := range streams {
+			next.resendTimeout = r.resendTimeout
+		}
 		err := t.runWithSnapshots(s, "", *overloadDuration, r.isCapped, func(ctx context.Context, startTime time.Time) error {
 			return runStreams(ctx, startTime, phases, streams)
 		})
 		if err != nil {
 			return err
 		}
-		var servedCount float64
-		for next := range listExchanges(streams) {
-			if next.outcome == outcomeSucceeded && next.replyTime >= baselineDuration && next.replyTime < overloadEnd {
-				servedCount++
-			}
-		}
-		t.record("percent_of_peak", 100*servedCount/overloadDuration.Seconds()/peakRate)
+		t.record("percent_of_peak", 100*countSuccesses(streams, baselineDuration, overloadEnd)/overloadDuration.Seconds()/peakRate)
 		t.recordOverload(streams, overloadEnd, overloadEnd+recoveryDuration)
 		return nil
 	})
@@ -171,7 +180,7 @@ func (t *trial) measureClientPause(s system) error {
 	phases := []loadPhase{{baselineDuration, rate, false}, {pauseDuration, rate, true}, {catchUpDuration, rate, false}}
 	streams := (&transferMix{accounts: listAllAccounts(), merchantCreditFraction: 1}).newStreams(s, s.ListClientAddresses(), 21, 1, nil)
 	for _, next := range streams {
-		next.shouldResend = true
+		next.resendBackoff, next.resendTimeout = 50*time.Millisecond, time.Hour
 	}
 	err := t.runWithSnapshots(s, "", pauseDuration+catchUpDuration, false, func(ctx context.Context, startTime time.Time) error {
 		return runStreams(ctx, startTime, phases, streams)

@@ -16,6 +16,8 @@ type transferMix struct {
 	accounts []string
 	// These are the fractions of transfers whose payee, and whose payer, is merchantKey.
 	merchantCreditFraction, merchantDebitFraction float64
+	// isPlain replaces each transfer by a SET of its id.
+	isPlain bool
 }
 
 const merchantKey = "acct:merchant"
@@ -47,6 +49,9 @@ func (m *transferMix) appendTransfer(buffer []byte, idPrefix string, number uint
 		payer = merchantKey
 	}
 	suffix := strconv.FormatUint(number, 10)
+	if m.isPlain {
+		return resp.AppendCommand(buffer, "SET", idPrefix+suffix, payee), payer, payee
+	}
 	return resp.AppendCommand(buffer, "TXN", idPrefix+suffix, "IFGE", payer, "-1000000000", "INCRBY", payer, "-1",
 		"SET", "j:"+idPrefix+suffix, payee, "INCRBY", payee, "1"), payer, payee
 }

@@ -49,8 +49,6 @@ type Cluster struct {
 	// IsRecovering is set until re-formed shards have decided their pending transactions. They do so from
 	// evidence, which backups omit, so an earlier cut could split one.
 	IsRecovering bool
-	// IsNetworkOverloaded is set while transactions are refused because the network is congested.
-	IsNetworkOverloaded bool
 	// MayHavePartialTransactions is copied to the manifest of each cut.
 	MayHavePartialTransactions bool
 	// Checksum is the mode of the attempts that start now.

@@ -7,14 +7,11 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 const (
 	initialBackoff = 50 * time.Millisecond
 	maxBackoff     = 2 * time.Second
-	// maxDrainWait is how long an attempt waits for short queues in an overloaded network, after searchDelayCount aborts for a delay.
-	maxDrainWait = 3 * time.Second
 	// holdIntervalMargin covers differences in clock rate and a late ACQUIRE of an aborted attempt.
 	holdIntervalMargin = 10 * time.Millisecond
 	// slowBlameCount is the number of aborts, with no successful cut between them, that mark a member slow.
@@ -68,11 +65,6 @@ func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
 	r.backoff = min(max(2*r.backoff, initialBackoff), maxBackoff)
 	// The jitter comes on top of the hold interval, or retries could lock on to a periodic stall.
 	r.nextStartTime = max(r.nextStartTime, r.now.Monotonic) + r.backoff/2 + time.Duration(r.random.Int64N(int64(r.backoff)))
-	// Some attempts keep their jitter, because a periodic stall could coincide with the drains.
-	delay := pace.ComputeDrainDelay(r.now.Wall.Add(r.nextStartTime - r.now.Monotonic))
-	if r.cluster.IsNetworkOverloaded && r.delayCount >= searchDelayCount && delay < maxDrainWait {
-		r.nextStartTime += delay
-	}
 }
 
 // blameMember marks a member slow after repeated aborts. An abort names only one of many slow members,

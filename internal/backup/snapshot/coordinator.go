@@ -129,7 +129,6 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0 || topology.AwaitsChecksum()}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
-	description.IsNetworkOverloaded = c.system.IsNetworkOverloaded()
 	if isBarrierEnabled {
 		description.Checksum = barrier.SelectChecksumMode(topology.ClusterVersion)
 	}

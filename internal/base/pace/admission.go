@@ -1,11 +1,14 @@
 package pace
 
 import (
-	"container/list"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -13,158 +16,226 @@ import (
 // ErrOverloaded means that a write was refused before it had any effect.
 var ErrOverloaded = errors.New("the shard has more writes in progress than it can serve in time")
 
-// gateClock measures the time during which the apply gate was open. Delays and timeouts of admission
-// use it, so that a barrier causes no refusal.
-type gateClock struct {
+const (
+	// TransferCost is the cost of a small transaction. That of a small plain write is 1.
+	TransferCost = 4
+	bytesPerCost = 256
+	// maxCost lets several writes of any size run at once.
+	maxCost = 256 * TransferCost
+
+	// minNodeLimit is too little work to queue for a processor or a disk, so a lower limit would only
+	// cost throughput. A network can be saturated by a few writes, and then minNetworkLimit applies.
+	minNodeLimit, minNetworkLimit = 128 * TransferCost, TransferCost
+	// minClusterLimit is the lowest sum of the limits that all nodes have for one other node or its shards.
+	minClusterLimit = 8 * minNodeLimit
+	// networkLimitRetention is how long the network counts as the bottleneck after TCP last showed that.
+	networkLimitRetention = 30 * time.Second
+	networkCheckInterval  = 100 * time.Millisecond
+	// saturationRetention is how long IsSaturated holds after a write was delayed.
+	saturationRetention = 3 * time.Second
+)
+
+// Batching needs a queue, so a node aims at the delay at which batchingCost is in progress, but at no more than
+// maxBatchingDelay, because a write is answered or refused within 100 ms. While a client within its share
+// writes beside others that wait, lowLatencyBatchingCost applies. The queue of a network is only minQueueDelay,
+// because a barrier has to pass it.
+const (
+	batchingCost, lowLatencyBatchingCost = 2048 * TransferCost, 2 * minNodeLimit
+	maxBatchingDelay                     = 80 * time.Millisecond
+	minQueueDelay                        = 30 * time.Millisecond
+)
+
+var (
+	refusedWritesCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_overload_refusals_total",
+		Help: "Writes that were refused because a node or a shard was at its limit of writes in progress.",
+	})
+	delayedWritesCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_admission_waits_total",
+		Help: "Times that a connection waited because a node or a shard was at its limit of writes in progress.",
+	})
+)
+
+// ComputeWriteCost returns the cost of a write with operationCount operations and byteCount bytes of arguments.
+func ComputeWriteCost(operationCount, byteCount int) int {
+	return min(max(operationCount, 1)+byteCount/bytesPerCost, maxCost)
+}
+
+// Network is what an AdmissionController needs of the links to other nodes.
+type Network interface {
+	// IsCongested reports whether TCP has recently lost or queued packets.
+	IsCongested() bool
+	// CoalesceWrites makes the node send fewer and larger packets for duration.
+	CoalesceWrites(duration time.Duration)
+}
+
+// AdmissionController decides which new writes a node starts. A write needs room in the window of this node, of each
+// of its shards, and of each other node that leads one of them. Started work, reads and barriers never wait for it.
+//
+// The windows learn only from the delays of replies, so they need no message and no agreement between nodes.
+type AdmissionController struct {
 	origin time.Time
-	// state is the total closed time while the gate is open, and -1 minus the reading while it is closed.
-	state atomic.Int64
-	// holdCount is the number of times that the gate has closed.
-	holdCount atomic.Uint32
-	// backlogEnd is the reading until which the writes of the last hold may still be queued.
-	backlogEnd atomic.Int64
-	// closeTime is relative to origin.
-	closeTime atomic.Int64
+	// observeWrite receives a sample of the delays, for the pacing of background work.
+	observeWrite func(delay time.Duration)
+	// The apply gate last closed at gateCloseTime, and the writes of that hold may be queued until backlogEndTime.
+	gateCloseTime, backlogEndTime atomic.Int64
+	saturationEndTime             atomic.Int64
+
+	mutex     sync.Mutex
+	node      window
+	peers     map[base.NodeID]*window
+	shards    [base.SlotCount + 1]*window
+	nodeCount int
+	users     map[string]*user
+	// activeUserCount is the number of users that have an active client.
+	activeUserCount int
+	nextSampleTime  time.Duration
+
+	network                                   Network
+	nextNetworkCheckTime, networkLimitEndTime time.Duration
+	// delayEndTime is limitRetention after any window last delayed a write.
+	delayEndTime time.Duration
+	// lightClientEndTime is limitRetention after the last write of a client that does not wait while others do.
+	lightClientEndTime time.Duration
+	contention         contention
 }
 
-// read also reports whether a hold, or its backlog, may be delaying writes.
-func (c *gateClock) read() (now time.Duration, isHolding bool) {
-	state := time.Duration(c.state.Load())
-	if state < 0 {
-		return -1 - state, true
-	}
-	now = time.Since(c.origin) - state
-	return now, int64(now) < c.backlogEnd.Load()
+func newAdmissionController(observeWrite func(time.Duration)) *AdmissionController {
+	return &AdmissionController{origin: time.Now(), observeWrite: observeWrite, node: window{isShared: true}, peers: map[base.NodeID]*window{}, users: map[string]*user{}}
 }
 
-// SetGateClosed records that the apply gate has closed or opened. Repeated calls change nothing.
-func (p *Pacer) SetGateClosed(isClosed bool) {
-	if p == nil {
-		return
-	}
-	state, elapsed := p.gate.state.Load(), int64(time.Since(p.gate.origin))
+// SetNetwork lets the controller recognize a network that is the bottleneck.
+func (a *AdmissionController) SetNetwork(network Network) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.network = network
+}
+
+func (a *AdmissionController) getTime() time.Duration { return time.Since(a.origin) }
+
+// IsSaturated reports whether the window of this node has recently delayed a write. It is false for nil.
+func (a *AdmissionController) IsSaturated() bool {
+	return a != nil && int64(a.getTime()) < a.saturationEndTime.Load()
+}
+
+// setGateClosed takes no mutex, because it runs inside a barrier.
+func (a *AdmissionController) setGateClosed(isClosed bool) {
+	now, wasClosed := int64(a.getTime()), a.backlogEndTime.Load() == math.MaxInt64
 	switch {
-	case isClosed && state >= 0:
-		p.gate.holdCount.Add(1)
-		p.gate.closeTime.Store(elapsed)
-		p.gate.state.CompareAndSwap(state, -1-(elapsed-state))
-	case !isClosed && state < 0:
-		reading := -1 - state
-		p.gate.backlogEnd.Store(reading + elapsed - p.gate.closeTime.Load())
-		p.gate.state.CompareAndSwap(state, elapsed-reading)
+	case isClosed && !wasClosed:
+		a.gateCloseTime.Store(now)
+		a.backlogEndTime.Store(math.MaxInt64)
+	case !isClosed && wasClosed:
+		a.backlogEndTime.Store(now + now - a.gateCloseTime.Load())
 	}
 }
 
-// groupAdmission is the runtime of one group's concurrencyLimit.
-type groupAdmission struct {
-	pacer *Pacer
-	mutex sync.Mutex
-	limit concurrencyLimit
-	// waiters has a chan Admission for each blocked call of AdmitWrite, oldest first.
-	waiters list.List
+// isBarrierBacklog reports whether a hold, or the writes that it has delayed, could still cause a queue at the given time.
+func (a *AdmissionController) isBarrierBacklog(at time.Duration) bool {
+	return int64(at) < a.backlogEndTime.Load()
 }
 
-// Admission is one admitted write. Finish does nothing for the zero value.
-type Admission struct {
-	group     *groupAdmission
-	startTime time.Duration
-	holdCount uint32
-}
-
-// AdmitWrite admits one batch of plain writes before its first log entry. If group has
-// its limit of writes in progress, it waits up to maxWait and then returns ErrOverloaded. The caller
-// calls Finish once, when it has the reply.
-func (p *Pacer) AdmitWrite(group base.GroupID, maxWait time.Duration) (Admission, error) {
-	admission, isAdmitted := p.TryAdmitWrite(group)
-	if isAdmitted {
-		return admission, nil
-	}
-	if maxWait <= 0 {
-		refusedWritesCounter.Inc()
-		return Admission{}, ErrOverloaded
-	}
-	g, granted := p.getGroupAdmission(group), make(chan Admission, 1)
-	g.mutex.Lock()
-	element := g.waiters.PushBack(granted)
-	g.admitWaitersLocked() // A write may have finished since TryAdmitWrite.
-	g.mutex.Unlock()
-	select {
-	case admission = <-granted:
-		return admission, nil
-	case <-time.After(maxWait):
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(granted) > 0 {
-		return <-granted, nil
-	}
-	g.waiters.Remove(element)
-	refusedWritesCounter.Inc()
-	return Admission{}, ErrOverloaded
-}
-
-// TryAdmitWrite is AdmitWrite without waiting. A failure does not count as a refusal.
-func (p *Pacer) TryAdmitWrite(group base.GroupID) (Admission, bool) {
-	if p == nil {
-		return Admission{}, true
-	}
-	g := p.getGroupAdmission(group)
-	now, isHolding := p.gate.read()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if isHolding && !g.limit.isOverloaded(now) {
-		return Admission{}, true // It does not count toward the limit.
-	}
-	if g.waiters.Len() > 0 || !g.limit.tryStart(now) {
-		return Admission{}, false
-	}
-	return Admission{group: g, startTime: now, holdCount: p.gate.holdCount.Load()}, true
-}
-
-func (g *groupAdmission) admitWaitersLocked() {
-	for gate := &g.pacer.gate; g.waiters.Len() > 0; {
-		now, _ := gate.read()
-		if !g.limit.tryStart(now) {
-			return
+// selectWindows lists the windows of write in permit. That of the node is last, because all writes share it.
+func (a *AdmissionController) selectWindows(permit *Permit, write *Write) {
+	a.nodeCount, permit.windowCount = write.NodeCount, 0
+	for _, target := range write.targets[:write.targetCount] {
+		if a.shards[target.shard] == nil {
+			a.shards[target.shard] = new(window)
 		}
-		g.waiters.Remove(g.waiters.Front()).(chan Admission) <- Admission{group: g, startTime: now, holdCount: gate.holdCount.Load()}
+		a.shards[target.shard].isRemote = target.peer != 0
+		permit.addWindow(a.shards[target.shard])
+		if target.peer != 0 {
+			peer := a.peers[target.peer]
+			if peer == nil {
+				peer = &window{isRemote: true}
+				a.peers[target.peer] = peer
+			}
+			permit.addWindow(peer)
+		}
+	}
+	permit.addWindow(&a.node)
+}
+
+// getTargetDelays gives the other windows a higher target than that of the node, so that they limit only a
+// shard or a node that is slower than the rest.
+func (a *AdmissionController) getTargetDelays(now time.Duration) (nodeDelay, otherDelay time.Duration) {
+	nodeDelay = a.node.baseDelay + max(a.node.baseDelay/2, minQueueDelay)
+	if now >= a.networkLimitEndTime {
+		cost := float64(batchingCost)
+		if now < a.lightClientEndTime {
+			cost = lowLatencyBatchingCost
+		}
+		nodeDelay = max(nodeDelay, min(time.Duration(cost/max(a.node.meanRate, 1)*float64(time.Second)), maxBatchingDelay))
+	}
+	return nodeDelay, max(nodeDelay*3/2, 2*a.node.lastDelay)
+}
+
+func (a *AdmissionController) getMinLimit(now time.Duration, w *window) int {
+	switch {
+	case now < a.networkLimitEndTime:
+		return minNetworkLimit
+	case w.isRemote:
+		return min(max(minClusterLimit/max(a.nodeCount, 1), 2*TransferCost), minNodeLimit)
+	default:
+		return minNodeLimit
 	}
 }
 
-func (p *Pacer) getGroupAdmission(group base.GroupID) *groupAdmission {
-	// The generations of a shard share its limit, so the table does not grow with restores.
-	slot := &p.shards[group.Shard()%base.SlotCount]
-	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, &groupAdmission{pacer: p, limit: newConcurrencyLimit()})
+func (a *AdmissionController) noteDelayedWrite(now time.Duration, w *window) {
+	w.noteDelayedWrite(now)
+	a.delayEndTime = now + limitRetention
+	if w == &a.node {
+		a.saturationEndTime.Store(int64(now + saturationRetention))
 	}
-	return slot.Load()
 }
 
-// Finish ends the write, whatever its outcome. It does not block.
-func (a Admission) Finish() {
-	if a.group == nil {
-		return
+// observeDelay passes the delay of a finished write to its windows.
+func (a *AdmissionController) observeDelay(now time.Duration, permit *Permit, isDecided bool) {
+	delay, hasMetBarrier := now-permit.startTime, a.isBarrierBacklog(permit.startTime)
+	if hasMetBarrier {
+		delay -= min(now, time.Duration(a.backlogEndTime.Load())) - max(permit.startTime, time.Duration(a.gateCloseTime.Load()))
 	}
-	g, gate := a.group, &a.group.pacer.gate
-	if gate.holdCount.Load() != a.holdCount {
-		a.Cancel() // Replication continues behind the gate, so the measured delay would be too low.
-		return
+	nodeDelay, otherDelay := a.getTargetDelays(now)
+	for _, w := range permit.listWindows() {
+		targetDelay := nodeDelay
+		if w != &a.node {
+			targetDelay = max(otherDelay, w.baseDelay*3/2)
+		}
+		if isDecided {
+			w.progressTime = now
+			w.round.finishedCost += permit.cost
+		}
+		// The delay of a failed write, or of one that has met a barrier, is only a lower bound.
+		isLowerBound := hasMetBarrier || !isDecided
+		if isLowerBound && delay <= targetDelay {
+			continue
+		}
+		w.addSample(delay, targetDelay)
+		if now-w.round.startTime >= minRoundDuration {
+			w.endRound(now, targetDelay, a.getMinLimit(now, w))
+		}
 	}
-	now, _ := gate.read()
-	g.mutex.Lock()
-	g.limit.finish()
-	g.limit.observeDelay(a.startTime, now)
-	g.admitWaitersLocked()
-	g.mutex.Unlock()
-	g.pacer.sampleWrite(now, now-a.startTime)
 }
 
-// Cancel replaces Finish for a write that was not started, and whose delay therefore means nothing.
-func (a Admission) Cancel() {
-	if g := a.group; g != nil {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.limit.finish()
-		g.admitWaitersLocked()
+// tryStartNetworkCheck reports whether the caller must call checkNetwork, after a write that took delay.
+func (a *AdmissionController) tryStartNetworkCheck(now, delay time.Duration) bool {
+	if a.network == nil || delay < minQueueDelay || now < a.nextNetworkCheckTime {
+		return false
+	}
+	a.nextNetworkCheckTime = now + networkCheckInterval
+	return true
+}
+
+// checkNetwork makes system calls, so the caller must not hold the mutex.
+func (a *AdmissionController) checkNetwork(now time.Duration) {
+	isCongested := a.network.IsCongested()
+	a.mutex.Lock()
+	if isCongested {
+		a.networkLimitEndTime = now + networkLimitRetention
+	}
+	lacksPackets := now < min(a.networkLimitEndTime, a.delayEndTime)
+	a.mutex.Unlock()
+	if lacksPackets {
+		a.network.CoalesceWrites(saturationRetention)
 	}
 }

@@ -1,111 +1,134 @@
 package pace
 
 import (
-	"errors"
-	"slices"
+	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// serverModel serves admitted writes in order of arrival, each baseDelay or more after its admission.
-type serverModel struct {
-	pacer                  *Pacer
-	baseDelay              time.Duration
-	writesPerMillisecond   int
-	firstGroup, groupCount int
-	queue                  []queuedWrite
-	sentCount              int
-}
-
-type queuedWrite struct {
-	admission Admission
-	startTime time.Time
-}
-
-type loadResult struct {
-	refusedCount int
-	delays       []time.Duration
-}
-
-func (r loadResult) getP99() time.Duration {
-	return slices.Sorted(slices.Values(r.delays))[len(r.delays)*99/100]
-}
-
-// offerLoad sends offeredCount writes in each millisecond of duration.
-func (s *serverModel) offerLoad(offeredCount int, duration time.Duration) (result loadResult) {
-	for range duration.Milliseconds() {
-		for range offeredCount {
-			s.sentCount++
-			admission, err := s.pacer.AdmitWrite(base.GroupID(s.firstGroup+s.sentCount%s.groupCount), 0)
-			if err != nil {
-				result.refusedCount++
-			} else {
-				s.queue = append(s.queue, queuedWrite{admission, time.Now()})
-			}
-		}
-		time.Sleep(time.Millisecond)
-		for count := 0; count < s.writesPerMillisecond && len(s.queue) > 0 && time.Since(s.queue[0].startTime) >= s.baseDelay; count++ {
-			s.queue[0].admission.Finish()
-			result.delays, s.queue = append(result.delays, time.Since(s.queue[0].startTime)), s.queue[1:]
-		}
-	}
-	return result
-}
-
 func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
-	for _, server := range []serverModel{
-		{groupCount: 1, baseDelay: 5 * time.Millisecond, writesPerMillisecond: 5},
-		{groupCount: 30, baseDelay: 5 * time.Millisecond, writesPerMillisecond: 100},
-		{groupCount: 30, baseDelay: 5 * time.Millisecond, writesPerMillisecond: 30},
-		{groupCount: 4, baseDelay: 150 * time.Millisecond, writesPerMillisecond: 20},
+	for _, resource := range []resourceModel{
+		{shardCount: 1, baseDelay: 5 * time.Millisecond, capacity: 2},
+		{shardCount: 30, baseDelay: 5 * time.Millisecond, capacity: 30},
+		{shardCount: 4, baseDelay: 150 * time.Millisecond, capacity: 10},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			server.pacer = New(Options{})
-			capacity := server.writesPerMillisecond
-			server.offerLoad(1, time.Second)
-			server.offerLoad(3*capacity, 15*time.Second)
-			overload := server.offerLoad(3*capacity, 20*time.Second)
-			t.Logf("%d groups, capacity %d/ms: served %d/ms at a p99 of %v", server.groupCount, capacity, len(overload.delays)/20_000, overload.getP99())
-			if len(overload.delays) < capacity*20_000*95/100 || overload.getP99() > server.baseDelay+80*time.Millisecond {
-				t.Error("expected 95% of the capacity, at most 80 ms above the base delay")
-			}
-			server.offerLoad(capacity*4/5, time.Second)
-			if after := server.offerLoad(capacity*4/5, 5*time.Second); after.refusedCount > 0 {
-				t.Errorf("%d writes were refused after the overload, expected none", after.refusedCount)
+		t.Run(fmt.Sprint(resource.capacity, "/ms"), func(t *testing.T) {
+			t.Parallel()
+			runNodeModel(t, func(t *testing.T, n *nodeModel) {
+				load := n.addLoad(&resource, "", 8)
+				load.rate = 3 * resource.capacity
+				n.runFor(4 * time.Second)
+				n.runFor(5 * time.Second)
+				maxDelay := AdmissionTimeout + max(5*resource.baseDelay/2, 100*time.Millisecond)
+				if len(load.delays) < resource.capacity*5000*95/100 || load.getP99() > maxDelay {
+					t.Errorf("served %d in 5 s at a p99 of %v, expected 95%% of the capacity within %v", len(load.delays), load.getP99(), maxDelay)
+				}
+				if load.maxRefusalDelay != AdmissionTimeout || !n.pacer.GetAdmission().IsSaturated() {
+					t.Errorf("slowest refusal = %v, expected %v on a saturated node", load.maxRefusalDelay, AdmissionTimeout)
+				}
+				load.rate = resource.capacity * 4 / 5
+				n.runFor(time.Second)
+				n.runFor(3 * time.Second)
+				if load.refusedCount > 0 || load.getP99() > resource.baseDelay+time.Millisecond || n.pacer.GetAdmission().IsSaturated() {
+					t.Errorf("1 s after the overload: %d refusals and a p99 of %v, expected none and the base delay", load.refusedCount, load.getP99())
+				}
+			})
+		})
+	}
+}
+
+func TestOverloadEndsAfterAChangeOfTheResource(t *testing.T) {
+	for name, changed := range map[string]resourceModel{
+		"higher capacity":   {baseDelay: 20 * time.Millisecond, capacity: 14},
+		"higher base delay": {baseDelay: 200 * time.Millisecond, capacity: 20},
+	} {
+		runNodeModel(t, func(t *testing.T, n *nodeModel) {
+			resource := &resourceModel{shardCount: 4, baseDelay: 5 * time.Millisecond, capacity: 3}
+			load := n.addLoad(resource, "", 8)
+			load.rate = 10
+			n.runFor(4 * time.Second)
+			resource.baseDelay, resource.capacity = changed.baseDelay, changed.capacity
+			n.runFor(4 * time.Second)
+			n.runFor(5 * time.Second)
+			if load.refusedCount > 0 {
+				t.Errorf("%s: %d refusals below the new capacity, expected none", name, load.refusedCount)
 			}
 		})
 	}
 }
 
-func TestOverloadedGroupCausesNoRefusalInAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		hot := serverModel{pacer: New(Options{}), groupCount: 1, baseDelay: 5 * time.Millisecond, writesPerMillisecond: 10}
-		other := hot
-		other.firstGroup = 1
-		hotResult := make(chan loadResult)
-		go func() { hotResult <- hot.offerLoad(100, 5*time.Second) }()
-		otherCount, hotCount := other.offerLoad(8, 5*time.Second).refusedCount, (<-hotResult).refusedCount
-		if otherCount > 0 || hotCount == 0 {
-			t.Fatalf("refusal counts = %d in the overloaded group and %d in the other, expected some and none", hotCount, otherCount)
-		}
-	})
+func TestSlowShardOrPeerCausesNoRefusalOfOtherWrites(t *testing.T) {
+	for name, slow := range map[string]resourceModel{
+		"overloaded shard": {shardCount: 1, capacity: 1},
+		"overloaded peer":  {shardCount: 30, capacity: 1, peer: 2},
+		"stalled shard":    {shardCount: 1},
+		"stalled peer":     {shardCount: 30, peer: 2},
+	} {
+		runNodeModel(t, func(t *testing.T, n *nodeModel) {
+			excess := n.addLoad(&slow, "", 4)
+			other := n.addLoad(&resourceModel{firstShard: 30, shardCount: 8, baseDelay: 5 * time.Millisecond, capacity: 10}, "", 4)
+			excess.rate, other.rate = 9, 8
+			n.runFor(5 * time.Second)
+			if excess.refusedCount == 0 || other.refusedCount > 0 || other.getP99() > 10*time.Millisecond {
+				t.Errorf("%s: %d refusals, and %d of other writes at a p99 of %v; expected some, and none within 10 ms", name, excess.refusedCount, other.refusedCount, other.getP99())
+			}
+		})
+	}
+}
+
+func TestClientWithinItsShareIsServedBesideAFlood(t *testing.T) {
+	for name, flooder := range map[string]struct {
+		userName        string
+		connectionCount int
+	}{"same user": {"payments", 4}, "other user with many connections": {"reports", 500}} {
+		runNodeModel(t, func(t *testing.T, n *nodeModel) {
+			resource := &resourceModel{shardCount: 10, baseDelay: 5 * time.Millisecond, capacity: 20}
+			fair, flood := n.addLoad(resource, "payments", 1), n.addLoad(resource, flooder.userName, flooder.connectionCount)
+			fair.rate, flood.rate = 3, 60
+			n.runFor(2 * time.Second)
+			n.runFor(4 * time.Second)
+			if fair.refusedCount > 0 || fair.getP99() >= 100*time.Millisecond || len(flood.delays) < 16*4000 {
+				t.Errorf("%s: %d refusals, a p99 of %v, and %d of the flood served; expected none, under 100 ms, and the remaining capacity",
+					name, fair.refusedCount, fair.getP99(), len(flood.delays))
+			}
+		})
+	}
+}
+
+func TestBurstAndBulkLoadAreNotRefused(t *testing.T) {
+	for name, excess := range map[string]struct {
+		connectionCount int
+		duration        time.Duration
+	}{"burst": {16, 300 * time.Millisecond}, "bulk load": {maxBulkClientCount, 3 * time.Second}} {
+		runNodeModel(t, func(t *testing.T, n *nodeModel) {
+			load := n.addLoad(&resourceModel{shardCount: 10, baseDelay: 5 * time.Millisecond, capacity: 20}, "", excess.connectionCount)
+			load.rate = 60
+			n.runFor(excess.duration)
+			servedCount := len(load.delays)
+			load.rate = 0
+			n.runFor(excess.duration * 22 / 10)
+			if servedCount += len(load.delays); servedCount != load.sentCount {
+				t.Errorf("%s: served count = %d, expected %d", name, servedCount, load.sentCount)
+			}
+		})
+	}
 }
 
 func TestClosedGateCausesNoRefusal(t *testing.T) {
 	for _, isGateReported := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			server := serverModel{pacer: New(Options{}), groupCount: 1, baseDelay: 5 * time.Millisecond}
-			refusedCount := 0
-			for range 5 {
-				server.writesPerMillisecond = 100
-				refusedCount += server.offerLoad(50, time.Second).refusedCount
-				server.writesPerMillisecond = 0
-				server.pacer.SetGateClosed(isGateReported)
-				refusedCount += server.offerLoad(50, 80*time.Millisecond).refusedCount
-				server.pacer.SetGateClosed(false)
+		runNodeModel(t, func(t *testing.T, n *nodeModel) {
+			resource := &resourceModel{shardCount: 1, baseDelay: 5 * time.Millisecond}
+			load, refusedCount := n.addLoad(resource, "", 7000), 0
+			load.rate = 200
+			for range 2 {
+				resource.capacity = 400
+				n.runFor(300 * time.Millisecond)
+				refusedCount += load.refusedCount
+				resource.capacity = 0
+				n.pacer.SetGateClosed(isGateReported)
+				n.runFor(80 * time.Millisecond)
+				refusedCount += load.refusedCount
+				n.pacer.SetGateClosed(false)
 			}
 			if (refusedCount == 0) != isGateReported {
 				t.Errorf("gate reported: %t; refusal count = %d, expected refusals only for an unreported gate", isGateReported, refusedCount)
@@ -114,20 +137,11 @@ func TestClosedGateCausesNoRefusal(t *testing.T) {
 	}
 }
 
-func TestWaitingWriteIsAdmittedOrTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer := New(Options{})
-		var last Admission
-		for range initialConcurrency {
-			last, _ = pacer.AdmitWrite(1, 0)
+func TestIdleClientsAreAdmittedWithWritesOfAnySize(t *testing.T) {
+	controller := New(Options{}).GetAdmission()
+	for index := range 64 {
+		if !controller.NewClient().TryAdmit(new(Permit), &Write{Cost: maxCost}) {
+			t.Fatalf("the write of client %d has no room", index)
 		}
-		start := time.Now()
-		if _, err := pacer.AdmitWrite(1, 20*time.Millisecond); !errors.Is(err, ErrOverloaded) || time.Since(start) != 20*time.Millisecond {
-			t.Fatalf("error = %v after %v, expected ErrOverloaded after 20 ms", err, time.Since(start))
-		}
-		time.AfterFunc(time.Millisecond, last.Finish)
-		if _, err := pacer.AdmitWrite(1, 20*time.Millisecond); err != nil {
-			t.Fatalf("error = %v, expected the admission that another write finished", err)
-		}
-	})
+	}
 }

@@ -6,22 +6,17 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // maxCredit bounds the unused time that a caller may spend later, and so the size of a burst. It
 // exceeds the timer resolution, so that oversleeping does not reduce the rate.
 const maxCredit = 2 * time.Millisecond
-
-// writeSampleInterval bounds how often a finished write takes the pacer's mutex.
-const writeSampleInterval = 500 * time.Microsecond
 
 // Priority is a class of background work.
 type Priority int
@@ -59,10 +54,6 @@ var (
 		Name: "stillpoint_background_bytes_total",
 		Help: "Bytes of paced background work.",
 	})
-	refusedWritesCounter = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stillpoint_overload_refusals_total",
-		Help: "Transactions and batches of writes that were refused because their node or shard was at its limit of writes in progress.",
-	})
 )
 
 // Options configures a Pacer. The zero value selects the defaults.
@@ -77,12 +68,7 @@ type Pacer struct {
 	mutex      sync.Mutex
 	controller controller
 	queues     [priorityCount]queue
-
-	gate                            gateClock
-	transactions, heavyTransactions transactionAdmission
-	shards                          [base.SlotCount]atomic.Pointer[groupAdmission]
-	// nextSampleTime is a reading of gate.
-	nextSampleTime atomic.Int64
+	admission  *AdmissionController
 }
 
 // New returns a pacer. It starts no goroutine.
@@ -90,7 +76,25 @@ func New(options Options) *Pacer {
 	if options.FloorBytesPerSecond <= 0 {
 		options.FloorBytesPerSecond = 16 << 20
 	}
-	return &Pacer{controller: newController(options.FloorBytesPerSecond), gate: gateClock{origin: time.Now()}}
+	p := &Pacer{controller: newController(options.FloorBytesPerSecond)}
+	p.admission = newAdmissionController(p.observeWrite)
+	return p
+}
+
+// GetAdmission returns the node's controller of writes, or nil for a nil Pacer.
+func (p *Pacer) GetAdmission() *AdmissionController {
+	if p == nil {
+		return nil
+	}
+	return p.admission
+}
+
+// SetGateClosed records that the apply gate has closed or opened, so that the hold does not count as
+// overload. Repeated calls change nothing.
+func (p *Pacer) SetGateClosed(isClosed bool) {
+	if p != nil {
+		p.admission.setGateClosed(isClosed)
+	}
 }
 
 // ObserveSync records the duration of one foreground log sync.
@@ -104,12 +108,7 @@ func (p *Pacer) ObserveSync(duration time.Duration) {
 	p.controller.observeSync(now, duration)
 }
 
-// sampleWrite records the delay of a write that finished at the gate clock's time now.
-func (p *Pacer) sampleWrite(now, delay time.Duration) {
-	sampleTime := p.nextSampleTime.Load()
-	if int64(now) < sampleTime || !p.nextSampleTime.CompareAndSwap(sampleTime, int64(now+writeSampleInterval)) {
-		return
-	}
+func (p *Pacer) observeWrite(delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.controller.observeWrite(time.Now(), delay)

@@ -96,6 +96,9 @@ func (r *CommandReader) DiscardRequest() bool {
 	return true
 }
 
+// GetUnparsedBytes returns the amount of buffered input behind the last request.
+func (r *CommandReader) GetUnparsedBytes() int { return len(r.buffer) - r.position }
+
 // ShrinkBuffers releases the memory that earlier large requests took, and invalidates the arguments
 // that Next returned. While isMemoryLow, the buffer holds little more than the incomplete request.
 func (r *CommandReader) ShrinkBuffers(isMemoryLow bool) {

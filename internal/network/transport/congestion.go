@@ -12,6 +12,9 @@ import (
 const (
 	// lossRetention is how long a lost packet counts as congestion.
 	lossRetention = 5 * time.Second
+	// minLossCount losses within lossRetention are congestion. Fewer occur on a busy host without any: it
+	// reorders packets, and a retransmission counts until the peer has reported it as a duplicate.
+	minLossCount = 4
 	// minStatisticsInterval spaces the system calls of one link.
 	minStatisticsInterval = 100 * time.Millisecond
 	// maxUncongestedDelay exceeds the 40 ms by which Linux delays an acknowledgement.
@@ -30,11 +33,19 @@ type tcpStatistics struct {
 type congestionDetector struct {
 	latest               tcpStatistics
 	sampleTime, lossTime time.Time
+	// referenceLossCount is the lossCount of the sample at referenceTime.
+	referenceLossCount int64
+	referenceTime      time.Time
 }
 
 func (d *congestionDetector) addSample(now time.Time, sample tcpStatistics) {
-	if now.Sub(d.sampleTime) < lossRetention && sample.lossCount > d.latest.lossCount {
+	isRecent := now.Sub(d.referenceTime) < lossRetention
+	hasLosses := isRecent && sample.lossCount-d.referenceLossCount >= minLossCount
+	if hasLosses {
 		d.lossTime = now
+	}
+	if hasLosses || !isRecent {
+		d.referenceLossCount, d.referenceTime = sample.lossCount, now
 	}
 	d.latest, d.sampleTime = sample, now
 }

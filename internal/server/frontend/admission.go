@@ -3,34 +3,165 @@ package frontend
 import (
 	"slices"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// writeAdmissionTimeout is how long the reader waits for a shard to admit plain writes, which slows
-// its client down. After that it refuses all writes that it has read for such shards.
-const writeAdmissionTimeout = 90 * time.Millisecond
+// maxUnchargedCost bounds the plain writes that follow an admitted one without a call of the controller.
+const maxUnchargedCost = 16
+
+// peerNetwork implements pace.Network.
+type peerNetwork struct{ *transport.Transport }
+
+// IsCongested checks the links of replication, which carry most of a node's packets.
+func (n peerNetwork) IsCongested() bool { return n.IsNetworkCongested(transport.LaneRaft, 0) }
+
+// IsSaturated reports whether writes have recently waited for the limit of this node. It may precede Attach.
+func (s *Server) IsSaturated() bool { return s.router.isAttached.Load() && s.admission.IsSaturated() }
+
+// admissionState is the reader's part of a connection's flow control.
+type admissionState struct {
+	// client is nil until the first write. It has the share of user.
+	client *pace.Client
+	user   *auth.User
+	// groups have admitted a plain write of the submitter's batch. Later ones only add to unchargedCost,
+	// which the next admission includes.
+	groups        []base.GroupID
+	unchargedCost int
+	// hasCredit is set from a wait for admission until the batch is submitted.
+	hasCredit bool
+	// hasWaited means that a write of the last socket read has waited for admission.
+	hasWaited bool
+	// backlogTime is when the requests of the last socket read may have arrived at the earliest.
+	backlogTime time.Time
+}
+
+// getAdmissionClient returns the client with the share of the connection's current user.
+func (c *connection) getAdmissionClient() *pace.Client {
+	state := &c.admission
+	if state.client == nil {
+		state.client = c.server.admission.NewClient()
+	}
+	if state.user != c.user {
+		state.user = c.user
+		state.client.SetUser(c.user.Name)
+	}
+	return state.client
+}
 
 // admitWrite decides whether call may start. It precedes all other work, so a refusal costs little
-// more than parsing. A TXN counts toward the node's limit, and the plain writes of one batch to one
-// shard count once toward that shard's.
-func (c *connection) admitWrite(call *call) (err error) {
+// more than parsing. While it waits, the connection is not read.
+func (c *connection) admitWrite(call *call) error {
 	if err := c.server.checkWritePause(c.user); err != nil {
 		return err
 	}
-	if call.kind == callTransaction {
-		call.permit, err = c.server.pacer.AdmitTransaction(call.weight, c.pipeline.countRingCalls() > 0, c.submitBatch)
-		return err
-	}
-	group := call.request.Group
-	if slices.Contains(c.admittedGroups, group) {
+	state, cost, isPlain := &c.admission, call.computeWriteCost(), call.kind != callTransaction
+	isGroupAdmitted := isPlain && slices.Contains(state.groups, call.request.Group)
+	if isGroupAdmitted && state.unchargedCost+cost < maxUnchargedCost {
+		state.unchargedCost += cost
 		return nil
 	}
-	admission, isAdmitted := c.server.pacer.TryAdmitWrite(group)
-	if !isAdmitted {
+	write := c.server.describeWrite(call, cost+state.unchargedCost)
+	if !c.getAdmissionClient().TryAdmit(&call.permit, &write) {
+		if err := c.waitForAdmission(call, &write, cost); err != nil {
+			return err
+		}
+		isGroupAdmitted = false
+	}
+	state.unchargedCost = 0
+	if isPlain && !isGroupAdmitted {
+		state.groups = append(state.groups, call.request.Group)
+	}
+	return nil
+}
+
+// waitForAdmission assumes that each unparsed request has requestCost too.
+func (c *connection) waitForAdmission(call *call, write *pace.Write, requestCost int) error {
+	state := &c.admission
+	// A run of refusals is flushed as one batch.
+	if c.submitter.hasCalls() || state.hasCredit || time.Since(state.backlogTime) < pace.AdmissionTimeout {
 		c.submitBatch()
-		admission, err = c.server.pacer.AdmitWrite(group, writeAdmissionTimeout-time.Since(c.resumeTime))
 	}
-	if err == nil {
-		call.admission, c.admittedGroups = admission, append(c.admittedGroups, group)
-	}
+	// The encoding of a request is at least a third as large as its arguments in memory.
+	maxUnparsedCount := 3 * c.reader.GetUnparsedBytes() / max(call.byteCount-callOverheadBytes, 1)
+	err := state.client.Admit(&call.permit, write, state.backlogTime, requestCost*maxUnparsedCount)
+	state.hasWaited, state.hasCredit = true, err == nil
 	return err
+}
+
+// admitDeferred admits a TXN again, after it has waited for earlier calls of its connection.
+func (c *connection) admitDeferred(call *call, batch *submitter) error {
+	write := c.server.describeWrite(call, call.computeWriteCost())
+	if c.admission.client.TryAdmit(&call.permit, &write) {
+		return nil
+	}
+	batch.flush()
+	return c.admission.client.Admit(&call.permit, &write, time.Now(), 0)
+}
+
+// endBatch follows the submission of the admitted calls.
+func (s *admissionState) endBatch() {
+	s.groups = s.groups[:0]
+	if s.hasCredit {
+		s.hasCredit = false
+		s.client.ReleaseCredit()
+	}
+}
+
+// resume follows a wait for the connection's own calls, which counts toward the timeout only during an overload.
+func (s *admissionState) resume() {
+	if !s.hasWaited {
+		s.backlogTime = time.Now()
+	}
+}
+
+// findBacklogTime precedes a socket read. It returns the earliest arrival of the input that has accumulated
+// while writes waited for admission, or zero if there is none. Otherwise an excess would stay in the socket
+// without bound, because each part of it is admitted soon after it is read.
+func (c *connection) findBacklogTime() time.Time {
+	switch {
+	case !c.admission.hasWaited:
+		return time.Time{}
+	case c.hasFilledBuffer:
+		return c.admission.backlogTime
+	}
+	c.admission.hasWaited = false
+	if getTotalReceivedBytes(c.tcpSocket) > c.totalReadBytes {
+		return c.arrivalTime
+	}
+	return time.Time{}
+}
+
+func (c *call) computeWriteCost() int {
+	argumentBytes := c.byteCount - callOverheadBytes
+	if c.kind == callTransaction {
+		return pace.ComputeWriteCost(max(len(c.transaction.Steps), pace.TransferCost), argumentBytes)
+	}
+	return pace.ComputeWriteCost(c.countRequestKeys(), argumentBytes)
+}
+
+func (s *Server) describeWrite(call *call, cost int) pace.Write {
+	current := s.Membership.GetTopology()
+	write := pace.Write{Cost: cost, NodeCount: len(current.Nodes)}
+	if call.kind != callTransaction {
+		write.AddShard(call.request.Group.Shard(), 0)
+		return write
+	}
+	write.AddShard(call.transaction.Group.Shard(), 0)
+	call.collectKeyUses()
+	for _, use := range call.keyUses {
+		shard := base.FindShard(use.slot, current.GetShardCount())
+		if !use.hasSlot || shard == call.transaction.Group.Shard() {
+			continue
+		}
+		peer := current.GetLeader(shard)
+		if peer == s.router.self {
+			peer = 0
+		}
+		write.AddShard(shard, peer)
+	}
+	return write
 }

@@ -5,32 +5,37 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
-// saturateShard takes all admissions of shard 1, which has the key b, and returns one of them.
-func (f *fixture) saturateShard() (last pace.Admission) {
-	for {
-		admission, isAdmitted := f.pacer.TryAdmitWrite(base.NewGroupID(1, 1))
-		if !isAdmitted {
-			return last
+// stallShard admits writes to shard 1, which has the key b, and finishes none until it counts as stalled.
+func (f *fixture) stallShard() (cancelWrites func()) {
+	permits, write := make([]pace.Permit, 3000), pace.Write{Cost: pace.TransferCost}
+	write.AddShard(1, 0)
+	for index := range permits {
+		client := f.pacer.GetAdmission().NewClient()
+		client.SetUser("anonymous")
+		client.TryAdmit(&permits[index], &write)
+	}
+	time.Sleep(time.Second)
+	return func() {
+		for index := range permits {
+			permits[index].Cancel()
 		}
-		last = admission
 	}
 }
 
 func TestOverloadedShardRefusesOnlyItsWritesWithin100Milliseconds(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
-		admission, client, startTime := f.saturateShard(), f.connect(), time.Now()
+		cancelWrites, client, startTime := f.stallShard(), f.connect(), time.Now()
 		client.send("SET b 1", "SET b 2", "SET a 1", "GET b").expect("-TRYAGAIN", "-TRYAGAIN", "+OK", `""`)
 		if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
 			t.Errorf("the refusals took %v, expected at most 100 ms", elapsed)
 		}
-		// One free admission serves any number of writes in turn.
-		time.AfterFunc(10*time.Millisecond, admission.Cancel)
+		time.AfterFunc(10*time.Millisecond, cancelWrites)
 		client.send("SET b 1", "SET b 2", "SET b 3").expect("+OK", "+OK", "+OK")
 	})
 }
@@ -45,21 +50,35 @@ func (f *fixture) startTransactions(prefix string, count int) *testClient {
 }
 
 func TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds(t *testing.T) {
-	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		depth := DefaultLimits.MaxPipelineDepth
 		f.store.hold()
-		const burstLimit = 3072
-		f.startTransactions("a", burstLimit/2)
-		f.startTransactions("e", burstLimit/2-1)
-		f.expectHeld(burstLimit - 1)
+		for _, prefix := range []string{"a", "e", "f", "g", "h", "i"} {
+			f.startTransactions(prefix, depth-1)
+		}
+		time.Sleep(1100 * time.Millisecond) // Until then, the excess is a burst.
 		client := f.startTransactions("b", 2*depth)
 		time.Sleep(100 * time.Millisecond)
+		heldCount := f.store.countHeld()
 		unpipelined := f.startTransactions("c", 1)
-		f.expectHeld(burstLimit + 1)
+		f.expectHeld(heldCount + 1)
 		// Any request that were still in the socket would now succeed.
 		f.store.release()
 		unpipelined.expect("+OK")
-		client.expect(append([]string{"+OK"}, slices.Repeat([]string{"-TRYAGAIN"}, 2*depth-1)...)...)
+		refusedCount := 0
+		for index := range 2 * depth {
+			expected := "+OK"
+			f.store.update(func() {
+				if f.store.values[fmt.Sprint("b", index)] == nil {
+					expected, refusedCount = "-TRYAGAIN", refusedCount+1
+				}
+			})
+			client.expect(expected)
+		}
+		if refusedCount < 2*depth-100 {
+			t.Errorf("refused count = %d, expected at least %d", refusedCount, 2*depth-100)
+		}
+		time.Sleep(2 * time.Second)
 		f.store.hold()
 		f.startTransactions("d", depth)
 		f.expectHeld(depth)
@@ -110,23 +129,25 @@ func (f *fixture) startWideTransactions(prefix string, count, keyCount int, valu
 }
 
 func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {
-	const weight, burstLimit = 16, 3072
+	const weight = 16
 	for name, shape := range map[string]struct {
 		keyCount int
 		value    string
-	}{"steps": {51, "1"}, "bytes": {1, strings.Repeat("x", 16<<10)}} {
+	}{"steps": {49, "1"}, "bytes": {1, strings.Repeat("x", 15<<10)}} {
 		t.Run(name, func(t *testing.T) {
-			runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+			runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 				depth := DefaultLimits.MaxPipelineDepth / weight
 				f.store.hold()
 				bulk := f.startWideTransactions("a", depth+1, shape.keyCount, shape.value)
 				f.expectHeld(depth)
-				excess := f.startWideTransactions("b", depth, shape.keyCount, shape.value)
-				time.Sleep(2 * time.Second)
-				f.expectHeld(burstLimit / weight)
+				second, third := f.startWideTransactions("b", depth, shape.keyCount, shape.value), f.startWideTransactions("c", 3*depth/4, shape.keyCount, shape.value)
+				synctest.Wait()
+				if count := f.store.countHeld(); count < 2*depth || count > 2*depth+2*depth/3 {
+					t.Errorf("held count = %d, expected from %d to %d", count, 2*depth, 2*depth+2*depth/3)
+				}
 				f.store.release()
-				admittedCount := burstLimit/weight - depth
-				excess.expect(slices.Concat(slices.Repeat([]string{"+OK"}, admittedCount), slices.Repeat([]string{"-TRYAGAIN"}, depth-admittedCount))...)
+				second.expect(slices.Repeat([]string{"+OK"}, depth)...)
+				third.expect(slices.Repeat([]string{"+OK"}, 3*depth/4)...)
 				bulk.expect(slices.Repeat([]string{"+OK"}, depth+1)...)
 			})
 		})

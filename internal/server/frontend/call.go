@@ -47,15 +47,13 @@ type call struct {
 	arrivalTime   time.Time
 	// readNumber is the number of the socket read that completed the request. See countRead.
 	readNumber uint64
-	admission  pace.Admission
 	// valueCount is the number of stored values that the reply can contain.
 	valueCount int
 	// pendingValueBytes bounds the values that this call and the unfinished ones before it write.
 	pendingValueBytes int
 	// byteCount is the memory charged for the call: its arguments, and later also its reply.
 	byteCount int
-	// weight is its share of the depth of its pipeline and, for a TXN, of the node's limit. One number serves both,
-	// so that a single connection is slowed down before it reaches that limit.
+	// weight is its share of the depth of its pipeline.
 	weight int
 	// largeTransactionBytes is its reservation in Server.largeTransactions.
 	largeTransactionBytes int64
@@ -80,6 +78,7 @@ type call struct {
 	keyUses []keyUse
 	// failure is set if the call was refused or is undecided, and later ones may depend on it.
 	failure *failure
+	permit  pace.Permit
 
 	// user is set if the call is deferred.
 	user *auth.User
@@ -90,7 +89,6 @@ type call struct {
 	// isWatched marks an EXEC that follows a WATCH.
 	isWatched    bool
 	transaction  txn.Request
-	permit       pace.Permit
 	predecessors []predecessor
 	// started is the transaction, while the call is in pipeline.ring. pipeline.mutex guards it.
 	started *txn.Transaction
@@ -167,7 +165,7 @@ func (c *call) reset() {
 		c.predecessors = c.predecessors[:0]
 	}
 	c.kind, c.isWrite, c.valueCount, c.pendingValueBytes, c.reply = callLocal, false, 0, 0, c.reply[:0]
-	c.summary.command, c.admission, c.prefixScan, c.keyUses, c.failure = nil, pace.Admission{}, nil, c.keyUses[:0], nil
+	c.summary.command, c.prefixScan, c.keyUses, c.failure = nil, nil, c.keyUses[:0], nil
 	c.pipeline, c.isFinished, c.deferral, c.reservedBytes = nil, false, deferral{}, 0
 }
 
@@ -205,21 +203,13 @@ func (c *call) runsAlone() bool {
 
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
-	c.admission.Finish()
+	c.permit.Finish(c.getServiceError() == nil)
 	c.pipeline.connection.server.releaseLargeTransaction(c)
 	replies := c.request.Replies
 	if c.kind == callTransaction {
-		c.permit.Finish(c.transaction.Err == nil)
 		replies = c.transaction.Reply.Elements
 	}
 	c.pipeline.finish(c, measureReplies(replies))
-}
-
-// cancelAdmission releases the call's admission without a measurement of its delay.
-func (c *call) cancelAdmission() {
-	c.admission.Cancel()
-	c.permit.Cancel()
-	c.admission = pace.Admission{}
 }
 
 // setFailure gives the call's request the result err, in place of any reply.

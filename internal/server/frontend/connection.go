@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -52,7 +52,6 @@ type connection struct {
 
 	reader       *resp.CommandReader
 	input        inputMemory
-	resumeTime   time.Time // arrivalTime, or the end of a later wait for the connection's own calls
 	deadlineTime time.Time // when the read deadline was last set
 	// receivedBytes have arrived in receiveDuration, since the last request or multiple of progressBytes.
 	receivedBytes   int
@@ -63,8 +62,7 @@ type connection struct {
 	totalReadBytes  uint64
 
 	submitter submitter
-	// admittedGroups have admitted the plain writes of the submitter's batch.
-	admittedGroups []base.GroupID
+	admission admissionState
 	// pendingValueBytes is the size of the largest write since all calls were last finished.
 	pendingValueBytes int
 	spareCalls        *callList
@@ -194,12 +192,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.server.tlsConfig == nil {
 		c.markReadsDispatched()
 	}
+	backlogTime := c.findBacklogTime()
 	count, err := c.readSocket(buffer)
 	if c.server.tlsConfig == nil {
 		c.countRead(count, len(buffer))
 	}
 	c.arrivalTime = time.Now()
-	c.resumeTime = c.arrivalTime
+	c.admission.backlogTime = cmp.Or(backlogTime, c.arrivalTime)
 	return count, err
 }
 
@@ -233,7 +232,7 @@ func (c *connection) enqueue(call *call) {
 			call.setError(err)
 		}
 	}
-	isFull, isTransaction := false, call.kind == callTransaction
+	isFull := false
 	if call.kind == callLocal {
 		isFull = c.pipeline.add(call)
 	} else {
@@ -243,12 +242,9 @@ func (c *connection) enqueue(call *call) {
 		c.submitBatch()
 	}
 	if isFull {
-		if isTransaction {
-			c.server.pacer.ObserveFullPipeline()
-		}
 		c.releaseCopyReservation()
 		c.pipeline.waitForCapacity()
-		c.resumeTime = time.Now()
+		c.admission.resume()
 	}
 }
 
@@ -258,7 +254,6 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	}
 	c.pendingValueBytes = max(c.pendingValueBytes, call.pendingValueBytes)
 	call.pendingValueBytes = c.pendingValueBytes
-	c.server.load.sampleCall(call)
 	if call.runsAlone() {
 		return c.runAlone(call)
 	}
@@ -269,7 +264,7 @@ func (c *connection) startCall(call *call) (isFull bool) {
 		return isFull
 	}
 	// The wait for an earlier call says nothing about the load of the shard.
-	call.cancelAdmission()
+	call.permit.Cancel()
 	call.user = c.user
 	c.submitBatch()
 	c.pipeline.deferCall(call, dependencies)
@@ -288,7 +283,7 @@ func (c *connection) runAlone(call *call) (isFull bool) {
 // submitBatch must precede every blocking step of the reader, and the reuse of its buffer.
 func (c *connection) submitBatch() {
 	c.submitter.flush()
-	c.admittedGroups = c.admittedGroups[:0]
+	c.admission.endBatch()
 }
 
 // waitForCalls blocks until all calls up to sequence have finished.
@@ -296,7 +291,7 @@ func (c *connection) waitForCalls(sequence uint64) {
 	if c.pipeline.finishedSequence.Load() < sequence {
 		c.submitBatch()
 		c.pipeline.waitUntilFinished(sequence)
-		c.resumeTime = time.Now()
+		c.admission.resume()
 	}
 }
 

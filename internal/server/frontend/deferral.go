@@ -107,7 +107,7 @@ func (p *pipeline) submitDeferred() {
 			sequences = append(sequences, call.sequence)
 			err := c.checkDeferred(call)
 			if err == nil && call.kind == callTransaction && call.isWrite {
-				call.permit, err = c.server.pacer.AdmitTransaction(call.weight, true, batch.flush)
+				err = c.admitDeferred(call, &batch)
 			}
 			if err != nil {
 				batch.refuseCall(call, err)

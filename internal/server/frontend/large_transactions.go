@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"context"
-	"time"
 )
 
 // Every replica of a participant holds the values of a TXN several times until it is resolved: in messages, the log,
@@ -21,7 +20,7 @@ func (c *connection) reserveLargeTransaction(call *call) error {
 	if !account.TryReserveBytes(byteCount) {
 		c.submitBatch()
 		err := c.waitForMemory(func(ctx context.Context) error { return account.ReserveBytes(ctx, byteCount) })
-		c.resumeTime = time.Now()
+		c.admission.resume()
 		if err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (s *submitter) add(call *call) {
 // refuseCall finishes a call that has been ordered, in place of its submission.
 func (s *submitter) refuseCall(call *call, err error) {
 	s.flush() // A dependent of call may be submitted as soon as it has failed.
-	call.cancelAdmission()
+	call.permit.Cancel()
 	if len(call.predecessors) > 0 {
 		s.connection.pipeline.resolvePredecessors(call)
 	}
@@ -85,6 +85,8 @@ func (s *submitter) reserveLoggedReply(call *call) error {
 	c.pipeline.replaceReservation(byteCount, byteCount, call.sequence)
 	return nil
 }
+
+func (s *submitter) hasCalls() bool { return s.hasUnflushedTransactions || len(s.batch) > 0 }
 
 // flush submits the added calls, and wakes the writer if a reply is ready.
 func (s *submitter) flush() {

@@ -22,8 +22,7 @@ const (
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
 	transaction := &call.transaction
-	argumentBytes := measureArguments(arguments)
-	call.byteCount += argumentBytes
+	call.byteCount += measureArguments(arguments)
 	if call.slot, err = commandsByName["txn"].findSlot(arguments); err != nil {
 		return err
 	}
@@ -33,7 +32,7 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
 	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly
 	if call.isWrite {
-		call.weight = pace.ComputeTransactionWeight(len(transaction.Steps), argumentBytes)
+		call.weight = call.computeWriteCost() / pace.TransferCost
 	}
 	transaction.Group, err = c.route(call.slot)
 	return err

@@ -68,5 +68,6 @@ func (n *Node) reportClientState() {
 	n.Member.SetLoadSource(health.LoadSource{
 		GetRequestCounts: func(group base.GroupID) (int64, int64, int64) { return n.Store.GetRequestCounts(group) },
 		GetCPUTime:       n.Environment.GetCPUTime,
+		IsSaturated:      n.Frontend.IsSaturated,
 	})
 }

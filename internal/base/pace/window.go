@@ -1,0 +1,136 @@
+package pace
+
+import (
+	"container/list"
+	"math"
+	"time"
+)
+
+// journal/flow-control.md has the measurements behind these constants.
+const (
+	// A round lasts until the first write that finishes after minRoundDuration.
+	minRoundDuration = 50 * time.Millisecond
+	// slowRoundThreshold is the number of consecutive slow rounds that lowers a limit. One is only a
+	// burst, an election or a slow sync.
+	slowRoundThreshold = 2
+	// A delay that lasts for baseDelayRoundTripCount times its length at the lowest limit is no queue.
+	baseDelayRoundTripCount = 3
+	// initialLimit admits two full pipelines of transfers. A limit returns to it after limitRetention
+	// without a slow round or a delayed write.
+	initialLimit   = 4096 * TransferCost
+	limitRetention = time.Second
+	// stalledLimit applies once a window has finished no write for stallTimeout beyond twice its base delay,
+	// so that a stalled shard does not fill the window of the node.
+	stalledLimit = 512 * TransferCost
+	stallTimeout = 250 * time.Millisecond
+)
+
+// window bounds the cost of the writes in progress on one resource: this node, another node or a shard. It
+// adjusts its limit until their delay is at a target, whatever the bottleneck is. It reads no clock.
+type window struct {
+	limit float64
+	// isRemote means that another node serves the resource.
+	isRemote bool
+	// isShared marks the window that all writes use. Its stall can be that of a single shard.
+	isShared bool
+	// cost includes the credits of clients, and writeCount does not.
+	cost, writeCount int
+	// baseDelay estimates the delay without a queue, which a slow disk or a distant replica makes long.
+	baseDelay time.Duration
+	// lastDelay is that of the last round, and meanRate the cost that recent rounds have finished per second.
+	lastDelay      time.Duration
+	meanRate       float64
+	slowRoundCount int
+	round          round
+	// minLimitStartTime is since when the rounds have been slow although the window was full at its lowest limit.
+	minLimitStartTime time.Duration
+	// progressTime is when a write last finished, or started in the empty window.
+	progressTime time.Duration
+	// limitEndTime is when limit returns to initialLimit.
+	limitEndTime time.Duration
+	// waiters has a *waiter for each blocked call of Client.Admit, oldest first.
+	waiters list.List
+}
+
+// round sums the writes that have finished since startTime.
+type round struct {
+	startTime             time.Duration
+	finishedCost, maxCost int
+	sampleCount           int
+	// delaySum counts no write above twice the target, so that a minority of stalled ones is no overload.
+	delaySum, minDelay time.Duration
+	// hasDelayedWrite means that a write has found the window full.
+	hasDelayedWrite bool
+}
+
+func (w *window) getLimit(now time.Duration) int {
+	if now >= w.limitEndTime {
+		w.limit = initialLimit
+	}
+	if !w.isShared && w.writeCount > 0 && now-w.progressTime > stallTimeout+2*w.baseDelay {
+		return min(int(w.limit), stalledLimit)
+	}
+	return int(w.limit)
+}
+
+func (w *window) noteDelayedWrite(now time.Duration) {
+	w.round.hasDelayedWrite, w.limitEndTime = true, now+limitRetention
+}
+
+func (w *window) startWrite(now time.Duration, cost int) {
+	if w.writeCount == 0 {
+		w.progressTime = now
+	}
+	w.cost, w.writeCount = w.cost+cost, w.writeCount+1
+	w.round.maxCost = max(w.round.maxCost, w.cost)
+}
+
+func (w *window) addSample(delay, targetDelay time.Duration) {
+	if w.round.sampleCount == 0 {
+		w.round.minDelay = math.MaxInt64
+	}
+	w.round.sampleCount++
+	w.round.delaySum += min(delay, 2*targetDelay)
+	w.round.minDelay = min(w.round.minDelay, delay)
+}
+
+// endRound adjusts the limit, but does not lower it below minLimit. The round must have a sample.
+func (w *window) endRound(now, targetDelay time.Duration, minLimit int) {
+	ended := w.round
+	delay := max(ended.delaySum/time.Duration(ended.sampleCount), ended.minDelay)
+	w.slowRoundCount++
+	if delay <= targetDelay {
+		w.slowRoundCount = 0
+	}
+	w.updateBaseDelay(now, delay, ended.maxCost, minLimit)
+	w.round = round{startTime: now, maxCost: w.cost, hasDelayedWrite: w.waiters.Len() > 0}
+	// By Little's law, the first term is half of the change that would give the target delay. The second
+	// makes the windows of all nodes that share a bottleneck converge to similar limits.
+	rate := float64(ended.finishedCost) / (now - ended.startTime).Seconds()
+	w.lastDelay, w.meanRate = delay, w.meanRate+(rate-w.meanRate)/4
+	change := w.meanRate*(targetDelay-delay).Seconds()/2 + float64(minLimit)/16
+	if delay > targetDelay*3/4 { // A change shows only after a whole delay, and would oscillate around the target.
+		change *= min(float64(now-ended.startTime)/float64(targetDelay), 1)
+	}
+	switch {
+	case change > 0 && ended.hasDelayedWrite:
+		w.limit += min(change, w.limit)
+	case change < 0 && w.slowRoundCount >= slowRoundThreshold:
+		lowered := max(min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()*3/4, float64(minLimit))
+		w.limit, w.limitEndTime = min(w.limit, lowered), now+limitRetention
+	}
+}
+
+// updateBaseDelay raises baseDelay only after delays that no lower limit could have shortened.
+func (w *window) updateBaseDelay(now, delay time.Duration, maxCost, minLimit int) {
+	isAtMinLimit := w.slowRoundCount > 0 && w.round.hasDelayedWrite && int(w.limit) <= minLimit && w.cost <= 2*minLimit
+	if !isAtMinLimit {
+		w.minLimitStartTime = now
+	}
+	switch {
+	case delay < w.baseDelay || now-w.minLimitStartTime > baseDelayRoundTripCount*delay:
+		w.baseDelay = delay
+	case maxCost <= minLimit:
+		w.baseDelay += min(delay-w.baseDelay, minQueueDelay) / 64
+	}
+}

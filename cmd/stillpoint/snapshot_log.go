@@ -70,6 +70,9 @@ func printEvents(output io.Writer, events []loggedEvent) {
 		}
 		addDetail("snapshot", event.Snapshot.ID)
 		addDetail("kind", string(event.SnapshotKind))
+		if event.IsPartial {
+			addDetail("state", "PARTIAL")
+		}
 		if !event.CutTime.IsZero() {
 			addDetail("cut_time", event.CutTime.Format(time.RFC3339Nano))
 		}

@@ -119,6 +119,9 @@ func (s Selector) ReadRecoveryWindow(ctx context.Context, sourceCluster string) 
 		if len(head.Runs) == 0 {
 			return nil, err
 		}
+		if head.Runs, err = s.splitUnflaggedRuns(ctx, head); err != nil {
+			return nil, err
+		}
 		window := head.GetRecoveryWindow()
 		if window.LatestTime.IsZero() && len(window.Damaged) > 0 {
 			return nil, fmt.Errorf("the scrub has found every recovery point of cluster %s damaged: %w", clusterID, ErrNotFound)

@@ -57,6 +57,8 @@ type Event struct {
 	Generation   base.Generation `json:"generation,omitempty"`
 	Repository   string          `json:"repository,omitempty"`
 	Gaps         []Gap           `json:"gaps,omitempty"`
+	// IsPartial is set in the EventSnapshot of a PARTIAL cut. Without base.FeatureTransactionChecksum, only ReadFullHistory sets it.
+	IsPartial bool `json:"is_partial,omitempty"`
 	// Policy has the schedule, the retention and the other settings, in the form that the cluster chooses.
 	Policy json.RawMessage `json:"policy,omitempty"`
 	// Point is not copied to the history.
@@ -65,6 +67,7 @@ type Event struct {
 
 func (e *Event) describeSnapshot(manifest Manifest) {
 	e.Snapshot, e.SnapshotKind, e.CutTime, e.Generation = manifest.GetLink(), manifest.GetSnapshotKind(), manifest.CutTime, manifest.Generation
+	e.IsPartial = manifest.IsPartial() && manifest.TransactionChecksum != nil
 }
 
 func validateEvents(clusterID string, events []Event) error {
@@ -255,6 +258,7 @@ func (a Auditor) ReadFullHistory(ctx context.Context, clusterID string) (History
 	}
 	slices.SortStableFunc(earlier, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	_, problems := checkSeries(entries, history)
+	markPartialSnapshots(history.Events, entries)
 	history.Events = slices.DeleteFunc(history.Events, func(event Event) bool { return event.Kind == eventParent })
 	history.Events, history.Problems = append(earlier, history.Events...), append(history.Problems, problems...)
 	return history, nil

@@ -98,3 +98,44 @@ func (w *RecoveryWindow) addPartialSnapshot(manifest Manifest) {
 	}
 	w.Partial[index].SnapshotIDs = append(w.Partial[index].SnapshotIDs, manifest.ID)
 }
+
+// splitUnflaggedRuns returns the runs of head with an exact Run.IsPartial, which release 0.2.1 does not set. It reads every
+// point of a run that starts without a transaction checksum.
+func (s Selector) splitUnflaggedRuns(ctx context.Context, head Statement) (runs []Run, _ error) {
+	source := s.repository.withoutSignatureChecks() // The flag only shortens the window, and an earlier key may have signed a point.
+	for _, run := range head.Runs {
+		runs = append(runs, run)
+		first, err := source.readPointStatement(ctx, head.ClusterID, run.First.Number)
+		if run.IsPartial || err == nil && first.Manifest.TransactionChecksum != nil {
+			continue
+		}
+		var previous RunEnd
+		err = source.visitRun(ctx, head.ClusterID, run, func(point *Manifest, _ error) error {
+			if point == nil {
+				return nil // The scrub reports a damaged statement.
+			}
+			last, end := &runs[len(runs)-1], RunEnd{point.SequenceNumber, point.ID, point.CutTime}
+			if previous.ID != "" && last.IsPartial != point.IsPartial() {
+				last.Last, run.First, run.IsAdjacent = previous, end, true
+				runs = append(runs, run)
+			}
+			runs[len(runs)-1].IsPartial, previous = point.IsPartial(), end
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return runs, nil
+}
+
+// markPartialSnapshots sets Event.IsPartial from the manifests in entries.
+func markPartialSnapshots(events []Event, entries []seriesEntry) {
+	isPartial := map[Link]bool{}
+	for _, entry := range entries {
+		isPartial[entry.link] = isPartial[entry.link] || entry.event.IsPartial
+	}
+	for index, event := range events {
+		events[index].IsPartial = event.IsPartial || event.Kind == EventSnapshot && isPartial[event.Snapshot]
+	}
+}

@@ -133,7 +133,7 @@ func (a Auditor) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
 		if err == nil {
 			entry.link, entry.event = manifest.GetLink(), Event{Kind: EventSnapshot, Time: manifest.CutEndTime}
 			entry.event.describeSnapshot(manifest)
-			entry.isFormat1 = manifest.isFormat1()
+			entry.isFormat1, entry.event.IsPartial = manifest.isFormat1(), manifest.IsPartial()
 		}
 	case deletionKind:
 		var deletion Deletion

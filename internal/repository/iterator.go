@@ -3,15 +3,16 @@ package repository
 import (
 	"bytes"
 	"context"
+	"math"
 
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// The pieces of a chain share the buffer of an iterator in proportion to their lengths, within these limits.
+	// The pieces of a chain share the buffer of an iterator within these limits.
 	minWindowBytes     = 256 << 10
-	maxWindowBytes     = 8 << 20
+	maxWindowBytes     = 16 << 20
 	defaultBufferBytes = 2 << 20
 	// openParallelism is the number of pieces of one chain that are opened concurrently.
 	openParallelism = 16
@@ -107,18 +108,34 @@ func (p PieceReader) FindRecord(ctx context.Context, pieces []Piece, key []byte)
 	return nil, nil
 }
 
+// getWindowWeight returns the weight of piece in a buffer. Shares in proportion to the roots of the lengths take the fewest reads.
+func getWindowWeight(piece Piece) float64 {
+	if piece.Length <= minWindowBytes {
+		return 0
+	}
+	return math.Sqrt(float64(piece.Length))
+}
+
 // divideBuffer returns the size of the largest read of each piece.
 func divideBuffer(pieces []Piece, bufferBytes int64) []int64 {
-	totalBytes := 1.0
+	totalWeight := 1.0
 	for _, piece := range pieces {
-		totalBytes += float64(piece.Length)
+		totalWeight += getWindowWeight(piece)
 	}
 	sizes := make([]int64, len(pieces))
 	for index, piece := range pieces {
-		share := int64(float64(bufferBytes) * float64(piece.Length) / totalBytes)
+		share := int64(float64(bufferBytes) * getWindowWeight(piece) / totalWeight)
 		sizes[index] = min(max(share, minWindowBytes), maxWindowBytes, piece.Length)
 	}
 	return sizes
+}
+
+// ComputeScanBufferBytes returns the bufferBytes with which the reads of a scan iterator over pieces have about readBytes.
+func ComputeScanBufferBytes(pieces []Piece, readBytes int64) (bufferBytes int64) {
+	for _, piece := range pieces {
+		bufferBytes += 2 * min(piece.Length, readBytes)
+	}
+	return bufferBytes
 }
 
 // EstimateScanBytes returns the memory of a scan iterator over pieces.

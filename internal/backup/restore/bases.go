@@ -47,6 +47,9 @@ func (c *Coordinator) waitForBases(ctx context.Context, operation Operation, nod
 }
 
 func (j *stagingJob) addFinishedShard(id base.ShardID) {
+	if !j.service.Member.GetTopology().ClusterVersion.Supports(base.FeatureRestoredBases) {
+		return
+	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.finishedShards = append(j.finishedShards, id)

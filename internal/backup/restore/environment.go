@@ -93,6 +93,8 @@ type Snapshots interface {
 type Storage interface {
 	ListGroups() ([]base.GroupID, error)
 	DropGroup(group base.GroupID) error
+	// GetUsableBytes returns the space that staging may fill, or 0 if that is unknown.
+	GetUsableBytes() int64
 	GetAppliedIndex(group base.GroupID) (uint64, error)
 	// ViewGroup reads the applied state of the local replica, even if it is fenced.
 	ViewGroup(group base.GroupID, read func(storage.Reader) error) error
@@ -125,6 +127,8 @@ type Peers interface {
 type Repositories interface {
 	// ReadManifest returns the requested manifest, if every pack that it needs exists.
 	ReadManifest(ctx context.Context, request Request) (repository.Manifest, error)
+	// MeasureSlots estimates the disk space of each slot of manifest.
+	MeasureSlots(ctx context.Context, location string, manifest repository.Manifest) ([]int64, error)
 	// PublishSalvage publishes the results of Storage.ExportReplicas, and missingShards as empty.
 	PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error
 }

@@ -111,6 +111,9 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))
 	}
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
+	if err := c.fitLayout(ctx, layout, nodes, found.usableBytes, request.Repository, manifest); err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
 	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}, nil
 }
 

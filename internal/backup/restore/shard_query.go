@@ -43,6 +43,8 @@ type ShardQueryResponse struct {
 	// Shards lists the shards on which the action succeeded.
 	Shards  []base.ShardID
 	HasKeys bool
+	// UsableBytes is that of Storage.
+	UsableBytes int64 `json:",omitempty"`
 }
 
 // shardQueryResult accumulates the responses.
@@ -54,6 +56,7 @@ type shardQueryResult struct {
 	// isResponsive holds the outcome of the last call to each node. A node is absent until a call has
 	// failed or found it in the generation.
 	isResponsive map[base.NodeID]bool
+	usableBytes  map[base.NodeID]int64
 	nodes        []*topology.Node
 }
 
@@ -101,7 +104,7 @@ func (s *shardQueryResult) addResponse(response ShardQueryResponse) {
 // that time again whenever it has reached further shards.
 func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest, timeout time.Duration, isDone func(*shardQueryResult) bool) *shardQueryResult {
 	shardCount := c.term.GetTopology().GetShardCount()
-	found := &shardQueryResult{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}}
+	found := &shardQueryResult{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}, usableBytes: map[base.NodeID]int64{}}
 	for {
 		unseenCount := found.unseenCount
 		c.continueQuery(ctx, request, timeout, found, isDone)
@@ -128,7 +131,7 @@ func (c *Coordinator) continueQuery(ctx context.Context, request ShardQueryReque
 			mutex.Lock()
 			if ctx.Err() == nil {
 				if err != nil || response.Generation >= request.Generation {
-					found.isResponsive[node.ID] = err == nil
+					found.isResponsive[node.ID], found.usableBytes[node.ID] = err == nil, response.UsableBytes
 				}
 				found.addResponse(response)
 				if isDone(found) {
@@ -151,6 +154,9 @@ func (c *Coordinator) continueQuery(ctx context.Context, request ShardQueryReque
 // HandleShardQuery applies the action of request to each shard that this node leads.
 func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) (ShardQueryResponse, error) {
 	response := ShardQueryResponse{Generation: c.Member.GetTopology().Generation}
+	if c.Member.GetTopology().ClusterVersion.Supports(base.FeatureRestoreSpace) {
+		response.UsableBytes = c.Storage.GetUsableBytes()
+	}
 	if request.Action == actionPing {
 		return response, nil
 	}

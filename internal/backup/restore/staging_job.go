@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -27,10 +27,6 @@ const (
 	chunkBytes = 256 << 10
 	// chunksPerShard is the depth of that pipeline.
 	chunksPerShard = 4
-	// workerBytes approximates the memory of one shard's chunks and sstable writer.
-	workerBytes = 8 << 20
-	// minWorkerCount hides the latency of S3 and of syncs on a machine with few cores.
-	minWorkerCount = 4
 	// spaceTimeout is how long staging pauses on a nearly full disk before it fails.
 	spaceTimeout = 3 * time.Second
 	// A shard whose read fails is read again after a delay that doubles up to maxReadRetryDelay.
@@ -96,22 +92,27 @@ func (j *stagingJob) run(ctx context.Context) error {
 	for _, shard := range j.request.Shards {
 		shardsBySource[shard.Source] = append(shardsBySource[shard.Source], shard)
 	}
-	workerCount, err := j.countWorkers(ctx, snapshot, shardsBySource[0])
+	chain, shardBytes, err := findLargestChain(ctx, snapshot, shardsBySource[0], j.request.ShardCount)
 	if err != nil {
 		return err
 	}
-	// Few shards are read at a time, in many parts, because the other replicas wait for whole shards.
-	j.snapshot, j.maxPartCount = snapshot, min(workerCount, max(1, 8*workerCount/max(1, len(shardsBySource[0]))))
-	j.readers = semaphore.NewWeighted(int64(workerCount))
+	memoryBytes, isS3 := j.service.MemoryBytes*3/4, driver.IsS3(j.request.Repository)
+	if isS3 && !j.request.IsPaced {
+		memoryBytes += j.service.MemoryBytes * 3 / 2 // An empty cluster leaves the memory for clients and replication unused.
+	}
+	plan := planReads(chain, shardBytes, len(shardsBySource[0]), memoryBytes, isS3)
+	snapshot.SetScanBufferBytes(plan.bufferBytes)
+	j.snapshot, j.maxPartCount = snapshot, plan.maxPartCount
+	j.readers = semaphore.NewWeighted(int64(plan.workerCount))
 	sources, ctx := errgroup.WithContext(ctx)
 	for node, shards := range shardsBySource {
 		sources.Go(func() error {
 			workers, ctx := errgroup.WithContext(ctx)
 			if node == 0 {
-				workers.SetLimit(workerCount/j.maxPartCount + 1)
+				workers.SetLimit(plan.workerCount/j.maxPartCount + 1)
 			} else {
 				// A copy needs no chain and no pipeline, and two thirds of the bytes are copies.
-				workers.SetLimit(max(2, 2*workerCount/len(shardsBySource)+1))
+				workers.SetLimit(max(2, 2*plan.workerCount/len(shardsBySource)+1))
 			}
 			for _, shard := range shards {
 				_, isStaged := slices.BinarySearch(storedGroups, base.NewGroupID(j.request.Generation, shard.ID))
@@ -178,22 +179,6 @@ func (j *stagingJob) stageShard(ctx context.Context, assigned AssignedShard, isS
 		}
 		j.service.Logger.Warn("reading a shard again", "group", shard.group.String(), "error", err)
 	}
-}
-
-// countWorkers returns how many slot ranges of shards are read at once. Each has one chain of pieces open.
-func (j *stagingJob) countWorkers(ctx context.Context, snapshot *contents.Snapshot, shards []AssignedShard) (int, error) {
-	var maxScanBytes int64
-	for _, shard := range shards {
-		start, end := base.GetSlotRange(shard.ID, j.request.ShardCount)
-		for id := base.FindShard(start, snapshot.Manifest.ShardCount); id <= base.FindShard(end-1, snapshot.Manifest.ShardCount); id++ {
-			chain, err := snapshot.ReadShard(ctx, id)
-			if err != nil {
-				return 0, err
-			}
-			maxScanBytes = max(maxScanBytes, contents.EstimateScanBytes(chain))
-		}
-	}
-	return max(1, min(int(j.service.MemoryBytes*3/4/(workerBytes+maxScanBytes)), max(minWorkerCount, runtime.GOMAXPROCS(0)))), nil
 }
 
 // scanFunc visits the records of one slot range in ascending order.

@@ -173,7 +173,7 @@ func (c comparisonPlan) estimateMemoryBytes() int64 {
 	byteCount := int64(workerBytes)
 	mayLookUp := !c.after.scansOnlyNewWrites || len(c.before.unloggedKeys)+len(c.after.unloggedKeys) > 0
 	for _, plan := range []*shardPlan{c.before, c.after} {
-		byteCount += repository.EstimateScanBytes(plan.shard.Pieces[plan.optionalEnd:], scanBufferBytes)
+		byteCount += repository.EstimateScanBytes(plan.shard.Pieces[plan.optionalEnd:], DefaultScanBufferBytes)
 		for index := 0; index < plan.optionalEnd && mayLookUp; index++ {
 			byteCount += plan.shard.Pieces[index].MemoryBytes
 		}

@@ -94,7 +94,7 @@ func (s *Snapshot) newChainIterator(ctx context.Context, pieces []repository.Pie
 		iterator.inherited, pieces = s.parent.newCursor(ctx, slots, pattern), pieces[1:]
 	}
 	if pattern == readsEveryRecord {
-		iterator.own = s.newPieceReader(pieces).NewScanIterator(ctx, pieces, upperBound, scanBufferBytes)
+		iterator.own = s.newPieceReader(pieces).NewScanIterator(ctx, pieces, upperBound, cmp.Or(s.scanBufferBytes, DefaultScanBufferBytes))
 	} else {
 		iterator.own = repository.NewPieceReader(s.repository).NewIterator(ctx, pieces)
 	}

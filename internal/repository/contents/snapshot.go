@@ -21,8 +21,8 @@ const (
 	chainCacheBytes  = 16 << 20
 	// pieceBytes approximates the memory of a repository.Piece.
 	pieceBytes = 256
-	// scanBufferBytes is the buffer of one scan of a chain.
-	scanBufferBytes = 8 << 20
+	// DefaultScanBufferBytes is the buffer of one scan of a chain.
+	DefaultScanBufferBytes = 8 << 20
 	// lookupParallelism bounds the concurrent lookups of transaction records, and so their memory.
 	lookupParallelism = 8
 )
@@ -43,6 +43,8 @@ type Snapshot struct {
 	// parent is the open Manifest.Parent, or nil. parentPieces is set in a parent, and has the piece that stands for each of its shards.
 	parent       *Snapshot
 	parentPieces []lazyValue[repository.Piece]
+	// scanBufferBytes is 0 unless SetScanBufferBytes has set it.
+	scanBufferBytes int64
 	// exactComparisonBytes is the constant of that name, except in tests.
 	exactComparisonBytes int64
 	// format1Shards has all shards of format 1, whose tables can only be read whole.
@@ -146,9 +148,16 @@ func (s *Snapshot) VisitStoredChains(ctx context.Context, visit func(repository.
 	return s.repository.VisitNeededChains(ctx, s.Manifest, visit)
 }
 
+// SetScanBufferBytes replaces DefaultScanBufferBytes, and so sets the size of the reads. Call it before any scan.
+func (s *Snapshot) SetScanBufferBytes(bufferBytes int64) {
+	for cut := s; cut != nil; cut = cut.parent {
+		cut.scanBufferBytes = bufferBytes
+	}
+}
+
 // EstimateScanBytes returns the memory of one call of ScanRecords while it reads shard.
 func EstimateScanBytes(shard repository.Shard) int64 {
-	return repository.EstimateScanBytes(shard.Pieces, scanBufferBytes)
+	return repository.EstimateScanBytes(shard.Pieces, DefaultScanBufferBytes)
 }
 
 // CheckPacks returns an error unless every pack exists with its expected size. It reads none of them.

@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -181,6 +182,12 @@ func (restoreNode) SetStagedRestore(context.Context, snapshot.StagedRestore) err
 
 func (restoreNode) UploadStagedShards(context.Context, base.Generation, base.NodeID, []base.ShardID) (isDone bool, err error) {
 	return true, nil
+}
+
+func (restoreNode) GetUsableBytes() int64 { return 0 }
+
+func (restoreNode) MeasureSlots(context.Context, string, productionrepository.Manifest) ([]int64, error) {
+	return nil, nil
 }
 
 func (restoreNode) GetStatus(context.Context) (snapshot.Status, error) {

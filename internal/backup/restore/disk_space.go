@@ -1,0 +1,71 @@
+package restore
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// maxMeasuredShardCount bounds the chains that planning reads. The other shards count with the mean size.
+const maxMeasuredShardCount = 512
+
+// fitLayout adapts layout to the usable space of nodes. It does nothing if that of any node is unknown, or if all have about the same.
+func (c *Coordinator) fitLayout(ctx context.Context, layout topology.Layout, nodes []*topology.Node, usableBytes map[base.NodeID]int64, location string, manifest repository.Manifest) error {
+	if slices.ContainsFunc(nodes, func(node *topology.Node) bool { return usableBytes[node.ID] == 0 }) {
+		return nil
+	}
+	if sizes := slices.Collect(maps.Values(usableBytes)); slices.Min(sizes) >= slices.Max(sizes)/10*9 {
+		return nil
+	}
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	slotBytes, err := c.Repositories.MeasureSlots(ctx, location, manifest)
+	shardBytes := make([]int64, len(layout.Shards))
+	for slot, byteCount := range slotBytes {
+		shardBytes[base.FindShard(base.Slot(slot), len(shardBytes))-1] += byteCount
+	}
+	placement.FitLayout(layout, nodes, shardBytes, usableBytes)
+	return err
+}
+
+func (s engineStorage) GetUsableBytes() int64 {
+	return max(1, computeUsableBytes(s.Engine, s.Engine.GetDiskSpace()))
+}
+
+func (r serverRepositories) MeasureSlots(ctx context.Context, location string, manifest repository.Manifest) ([]int64, error) {
+	source, err := repository.Open(ctx, location, r.service.Keys)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = source.Close() }()
+	lastShard := base.ShardID(min(manifest.ShardCount, maxMeasuredShardCount))
+	slotBytes, hasBase, totalBytes := make([]int64, base.SlotCount), map[base.ShardID]bool{}, int64(0)
+	for cut := &manifest; cut != nil && err == nil; cut = cut.Parent {
+		err = source.VisitShardRange(ctx, *cut, 1, lastShard, func(shard repository.Shard) error {
+			if hasBase[shard.ID] {
+				return nil
+			}
+			var byteCount int64
+			for _, piece := range shard.Pieces {
+				// The engine compresses less than a pack does.
+				byteCount += min(2*piece.Length, piece.LogicalBytes)
+			}
+			start, end := base.GetSlotRange(shard.ID, manifest.ShardCount)
+			for slot := start; slot < end; slot++ {
+				slotBytes[slot] += byteCount / int64(end-start)
+			}
+			hasBase[shard.ID], totalBytes = !shard.InheritsBase(), totalBytes+byteCount
+			return nil
+		})
+	}
+	_, end := base.GetSlotRange(lastShard, manifest.ShardCount)
+	for slot := end; slot < base.SlotCount; slot++ {
+		slotBytes[slot] = totalBytes / int64(end)
+	}
+	return slotBytes, err
+}

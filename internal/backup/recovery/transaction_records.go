@@ -50,14 +50,15 @@ func hasLegacyCommit(records record.Scanner, group base.GroupID, shardCount int)
 	return isFound, err
 }
 
-// listInheritedAttempts returns the attempts from before plan that are staged in records, a state of home.
-func listInheritedAttempts(records record.Scanner, home base.ShardID, shardCount int, plan reform.RecoveryPlan) (staged []Suspect, err error) {
+// listInheritedAttempts returns the attempts from before plan that are staged in records, a state of group.
+func listInheritedAttempts(records record.Scanner, group base.GroupID, shardCount int, plan reform.RecoveryPlan) (staged []Suspect, err error) {
+	home := group.Shard()
 	for _, kind := range [...]record.Kind{record.KindTransaction, record.KindBucketedTransaction} {
 		err = cmp.Or(err, visitTransactions(records, home, shardCount, kind, func(id []byte, transaction record.Transaction) {
 			isReformedSince := func(shard reform.ShardRecovery) bool {
 				return shard.ID == home && shard.Term > transaction.Attempt.Term
 			}
-			if transaction.Outcome == record.OutcomeStaged && slices.ContainsFunc(plan.Shards, isReformedSince) {
+			if transaction.Outcome == record.OutcomeStaged && !transaction.IsAbandoned(group.Generation()) && slices.ContainsFunc(plan.Shards, isReformedSince) {
 				staged = append(staged, Suspect{ID: bytes.Clone(id), Attempt: transaction.Attempt, MissingShard: home})
 			}
 		}))
@@ -71,7 +72,7 @@ func (s *suspectSearch) decideInheritedAttempts(ctx context.Context, request sea
 	var staged []Suspect
 	for _, home := range request.Shards {
 		if err := s.readShard(base.NewGroupID(request.Generation, home), func(records record.Scanner) error {
-			found, err := listInheritedAttempts(records, home, s.getShardCount(), request.Plan)
+			found, err := listInheritedAttempts(records, base.NewGroupID(request.Generation, home), s.getShardCount(), request.Plan)
 			staged = append(staged, found...)
 			return err
 		}); err != nil {

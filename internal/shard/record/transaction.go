@@ -117,6 +117,12 @@ func (t *Transaction) IsStaged(attempt Attempt) bool {
 	return t.Outcome == OutcomeStaged && t.Attempt == attempt
 }
 
+// IsAbandoned reports whether the record, in a shard of generation, is equivalent to a missing one. A restore from a
+// checkpoint can keep a staged record that no shard had granted, and no later generation votes on it.
+func (t *Transaction) IsAbandoned(generation base.Generation) bool {
+	return t.Outcome == OutcomeAborted || t.Outcome == OutcomeStaged && t.Attempt.Generation < generation
+}
+
 // IsCommitted reports whether transaction, which may be nil, is a final record that commits intent.
 // IsIntentCommitted is the whole recovery rule.
 func IsCommitted(intent *Intent, transaction *Transaction) bool {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -82,8 +85,20 @@ func (r hotSpotRun) measure(t *trial) error {
 		}
 		t.record("p99_ms", float64(latency.P99))
 		t.record("max_ms", float64(latency.Max))
-		return loadErr
+		return errors.Join(loadErr, t.recordAbortedAttempts(s))
 	})
+}
+
+func (t *trial) recordAbortedAttempts(s system) error {
+	output, err := s.RunAdmin(t.ctx, "snapshot", "history", "--json")
+	if err != nil {
+		return err
+	}
+	var attempts []catalog.Attempt
+	err = json.Unmarshal(output, &attempts)
+	failed := slices.DeleteFunc(attempts, func(attempt catalog.Attempt) bool { return attempt.State != catalog.StateFailed })
+	t.record("aborted_attempts", float64(len(failed)))
+	return err
 }
 
 // recordPlacement records, for each cpuWindow, the busiest node's CPU time as a multiple of the mean,

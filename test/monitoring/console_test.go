@@ -30,7 +30,9 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 		writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
 				client.Set(ctx, fmt.Sprintf("acct:%d:%d", writer, index), index, 0)
-				client.Incr(ctx, "merchant")
+				if index%50 == 0 { // This is too rare to move a leadership.
+					client.Incr(ctx, "merchant")
+				}
 			}
 		})
 	}

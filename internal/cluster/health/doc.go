@@ -1,5 +1,4 @@
-// Package health decides which nodes and links work, and summarizes that for placement and for `status`.
-//
-// On every node, a Prober tests links and a Reporter sends leaderships, problems and usage to the coordinator.
-// There a Monitor turns the reports into Observations, and marks nodes as down or slow.
+// Package health turns the opinions of each node's transport.FailureDetector into the cluster's verdicts: a node
+// is down, a link is dead, or a node is slow. It also collects the nodes' reports of their leaderships,
+// disks and load, from which the coordinator plans the placement and answers `status`.
 package health

@@ -16,6 +16,7 @@ type Monitor struct {
 	*system.Coordinator
 	prober   *Prober
 	received *receivedReports
+	blames   blameHistory
 }
 
 // BeginTerm returns the Monitor of term. Calls must not overlap.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -14,9 +15,8 @@ const (
 	// slowRepetitionInterval of the end of its mark, the new mark lasts slowDurationFactor times as long.
 	slowRepetitionInterval = time.Minute
 	slowDurationFactor     = 3
-	// congestedMarkInterval separates the marks in an overloaded network. A mark adds 50% to the load of its node's
-	// followers, which need that time to clear their backlog, or they would be marked next.
-	congestedMarkInterval = 45 * time.Second
+	// A node that alone is blamed persistentBlameCount times within slowRepetitionInterval is marked in any case.
+	persistentBlameCount = 3
 )
 
 // slowMark describes the last time that Node.IsSlow was set. A wrong clock only changes its duration.
@@ -45,11 +45,33 @@ func (s slowMarks) findMark(node base.NodeID) slowMark {
 	return slowMark{}
 }
 
-// isTooEarly reports whether a new mark must wait, because the network is overloaded and the last mark is recent.
-// A minDuration of congestedMarkInterval or more stands for a fault other than lateness, and never waits.
-func (s slowMarks) isTooEarly(minDuration time.Duration, isOverloaded bool, now time.Time) bool {
-	return isOverloaded && minDuration < congestedMarkInterval &&
-		slices.ContainsFunc(s, func(mark slowMark) bool { return now.Sub(mark.StartTime).Abs() < congestedMarkInterval })
+// hasSaturatedSuccessor reports whether a mark of node would pass a leadership to a node without room, which
+// would then delay the next snapshot in its place.
+func (o Observations) hasSaturatedSuccessor(current *topology.Topology, node base.NodeID) bool {
+	for id, shard := range current.Shards {
+		isSaturatedSuccessor := func(other base.NodeID) bool {
+			return other != node && o.NodeUsage[other].IsSaturated && current.GetNode(other).CanLead()
+		}
+		if o.Leaderships[id].Node == node && slices.ContainsFunc(shard.ListNodes(), isSaturatedSuccessor) {
+			return true
+		}
+	}
+	return false
+}
+
+// blameHistory has the times of the latest consecutive blames of one node.
+type blameHistory struct {
+	mutex sync.Mutex
+	node  base.NodeID
+	times []time.Time
+}
+
+func (h *blameHistory) recordBlame(node base.NodeID, now time.Time) (isPersistent bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isObsolete := func(blameTime time.Time) bool { return node != h.node || now.Sub(blameTime) >= slowRepetitionInterval }
+	h.times, h.node = append(slices.DeleteFunc(h.times, isObsolete), now), node
+	return len(h.times) >= persistentBlameCount
 }
 
 func setSlowFlag(editor *topology.Editor, node base.NodeID, isSlow bool) {

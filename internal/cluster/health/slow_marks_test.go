@@ -97,21 +97,30 @@ func TestSearchFindsOnlyTheNodesThatAreAlwaysLate(t *testing.T) {
 	}
 }
 
-func TestOverloadedNetworkMarksNoFollowerWhileItCarriesTheBacklogOfAMark(t *testing.T) {
+func TestNodeKeepsItsLeadershipsOnlyIfASuccessorIsSaturated(t *testing.T) {
 	m := newSlowMarkModel(12, 24)
-	if m.marks.isTooEarly(testMarkDuration, true, m.getWallTime()) {
-		t.Fatal("the first mark has to wait")
+	nodes := m.GetShard(1).ListNodes()
+	for saturated, expected := range map[base.NodeID]bool{nodes[0]: false, nodes[1]: true, m.GetShard(24).PreferredLeader: false} {
+		observed := NewObservations(m.Topology, 1, m.getWallTime())
+		for id, shard := range m.Shards {
+			observed.Leaderships[id].Node = shard.PreferredLeader
+		}
+		observed.NodeUsage[saturated] = placement.NodeUsage{IsSaturated: true}
+		if actual := observed.hasSaturatedSuccessor(m.Topology, nodes[0]); actual != expected {
+			t.Errorf("hasSaturatedSuccessor(%d) = %t while node %d is saturated", nodes[0], actual, saturated)
+		}
 	}
-	m.blameNode(1)
+}
+
+func TestOnlyRepeatedBlameOfOneNodeIsPersistent(t *testing.T) {
+	var history blameHistory
 	for _, step := range []struct {
-		age, minDuration       time.Duration
-		isOverloaded, expected bool
-	}{
-		{time.Second, testMarkDuration, true, true}, {30 * time.Second, testMarkDuration, true, true}, {time.Minute, testMarkDuration, true, false},
-		{time.Second, testMarkDuration, false, false}, {time.Second, maxSlowDuration, true, false},
-	} {
-		if actual := m.marks.isTooEarly(step.minDuration, step.isOverloaded, m.getWallTime().Add(step.age)); actual != step.expected {
-			t.Errorf("isTooEarly = %v for %+v", actual, step)
+		seconds  int64
+		node     base.NodeID
+		expected bool
+	}{{0, 1, false}, {5, 1, false}, {10, 2, false}, {15, 1, false}, {20, 1, false}, {25, 1, true}, {84, 1, false}} {
+		if actual := history.recordBlame(step.node, time.Unix(step.seconds, 0)); actual != step.expected {
+			t.Errorf("isPersistent = %t for %+v", actual, step)
 		}
 	}
 }

@@ -16,25 +16,19 @@ const slowMarksKey = "slow_marks"
 
 // SetSlow moves all leaderships, the system group's included, off node, or if that is 0, off the nodes
 // that always answer much later than the others. A mark lasts for minDuration, and then until its node answers
-// in time. A group keeps its leader if it has no other replica that can lead. In an overloaded network it
-// does nothing for a delay within congestedMarkInterval of the last mark.
+// in time. A group keeps its leader if it has no other replica that can lead. A minDuration below
+// maxSlowDuration stands for a delay, which overload may explain.
 func (m *Monitor) SetSlow(node base.NodeID, minDuration time.Duration) error {
-	isOverloaded := m.IsNetworkOverloaded()
-	if marks, err := m.readSlowMarks(); err != nil || marks.isTooEarly(minDuration, isOverloaded, time.Now()) {
-		return err
-	}
 	var lateNodes []base.NodeID
-	if node == 0 {
-		lateNodes = m.findLateNodes()
-	} else if isOverloaded && minDuration < congestedMarkInterval {
-		lateNodes = append(m.findLateNodes(), node) // The others would otherwise wait for one interval each.
+	if node == 0 || minDuration < maxSlowDuration && m.isExplainedByOverload(node) {
+		node, lateNodes = 0, m.findLateNodes()
 	} else if measured, limit := m.compareRoundTrips([]base.NodeID{node}); measured[node].minimum >= limit {
 		lateNodes = []base.NodeID{node}
 	}
 	var writes system.Writes
 	return m.Commit(&writes, func(editor *topology.Editor) error {
 		marks, err := m.readSlowMarks()
-		if err != nil || marks.isTooEarly(minDuration, isOverloaded, time.Now()) {
+		if err != nil {
 			return err
 		}
 		encoded, err := json.Marshal(marks.markNodes(editor, node, lateNodes, minDuration, time.Now()))
@@ -42,6 +36,12 @@ func (m *Monitor) SetSlow(node base.NodeID, minDuration time.Duration) error {
 		m.logSlowMarks(editor)
 		return err
 	})
+}
+
+// isExplainedByOverload records that node has delayed snapshots, and reports whether it should keep its leaderships.
+func (m *Monitor) isExplainedByOverload(node base.NodeID) bool {
+	current, isPersistent := m.GetTopology(), m.blames.recordBlame(node, time.Now())
+	return !isPersistent && m.Observe(current).hasSaturatedSuccessor(current, node)
 }
 
 // IsNetworkOverloaded reports whether this node has recently refused a transaction because the network is congested.

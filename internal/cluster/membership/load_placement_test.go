@@ -218,7 +218,9 @@ func TestLoadMovesNothing(t *testing.T) {
 		},
 		"saturated receivers": func(m *loadedModel) {
 			m.setHotSpot(hotRate)
-			m.adjustUsage = func(_ base.NodeID, usage *placement.NodeUsage) { usage.IsSaturated = true }
+			m.adjustUsage = func(_ base.NodeID, usage *placement.NodeUsage) {
+				usage.IsSaturated, usage.CPUCores = true, usage.CPUCores+3
+			}
 		},
 		"pinned shards": editWithHotSpot(func(editor *topology.Editor) {
 			for id := range editor.Shards {

@@ -28,6 +28,8 @@ const (
 	leaderMoveDelay, replicaMoveDelay = 6 * time.Second, 15 * time.Second
 	// ReturnDelay is how long a shard stays away from a node that it has left because of load.
 	ReturnDelay = 10 * time.Minute
+	// maxSaturatedUtilization is the share of its cores above which a saturated node receives no load.
+	maxSaturatedUtilization = 0.7
 	// candidateCount is the number of least loaded nodes, of all and of the source's zone, that may receive a replica.
 	candidateCount = 8
 	// newPeerPenalty discounts a move for each peer that its receiver gains, because each peer costs packets.
@@ -200,7 +202,9 @@ func (r *loadRound) listReplicaMoves(from base.NodeID) (moves []loadMove) {
 // hasRoom reports whether node may receive load.
 func (r *loadRound) hasRoom(node *nodeLoad) bool {
 	work := &r.work[node.ID]
-	return work.isMeasured && !work.IsSaturated && node.CanLead() && !node.IsCPUBound
+	// A node with idle cores also delays new work while its transactions wait for the hot node.
+	isFull := work.IsSaturated && work.getUtilization() > maxSaturatedUtilization
+	return work.isMeasured && !isFull && node.CanLead() && !node.IsCPUBound
 }
 
 func (r *loadRound) startMove(move loadMove) {

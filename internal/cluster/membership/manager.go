@@ -166,13 +166,24 @@ func (c *Controller) planPlacement(manager *Manager, elapsed time.Duration) erro
 			writes.Deletes = append(writes.Deletes, health.FormatSequenceKey(node.ID))
 			c.Node.Logger.Info("removing node, which has no replicas left", "node", node.ID, "mode", node.Mode.String())
 		}
-		for id, shard := range editor.Groups {
-			if previous.Generation == editor.Generation && previous.GetShard(id).IsMoving && !shard.IsMoving {
-				finishedMoves.Inc()
-			}
+		if previous.Generation == editor.Generation {
+			c.reportMoves(previous, editor.Topology)
 		}
 		return nil
 	})
+}
+
+func (c *Controller) reportMoves(previous, next *topology.Topology) {
+	for id, shard := range next.Groups {
+		before := previous.GetShard(id)
+		if before.IsMoving && !shard.IsMoving {
+			finishedMoves.Inc()
+		}
+		hasNewTarget := before.PreferredLeader != shard.PreferredLeader || before.LastSerial != shard.LastSerial
+		if hasNewTarget && shard.IsDisplaced() {
+			c.Node.Logger.Info("placing a shard by load", "shard", id, "leader", shard.PreferredLeader, "replicas", shard.ListNodes(), "home_nodes", shard.HomeNodes)
+		}
+	}
 }
 
 var finishedMoves = promauto.NewCounter(prometheus.CounterOpts{

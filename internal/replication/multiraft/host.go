@@ -126,8 +126,12 @@ func Open(config Config) (*Host, error) {
 			return nil, errors.Join(err, h.log.Close())
 		}
 	}
+	var detector *transport.FailureDetector
+	if config.Transport != nil { // An offline host has none.
+		detector = config.Transport.FailureDetector
+	}
 	h.core, err = NewCore(CoreConfig{
-		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, FailureDetector: config.Transport.FailureDetector,
+		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, FailureDetector: detector,
 		Random:           rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.Node))),
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)

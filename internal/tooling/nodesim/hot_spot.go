@@ -27,7 +27,7 @@ func createHotSpot(r *round, random *rand.Rand) error {
 	var writers sync.WaitGroup
 	endTime := time.Now().Add(duration)
 	for tag, writerCount := 0, 0; writerCount < tagCount; tag++ {
-		prefix := fmt.Sprintf("%s{%d}", scratchPrefix, tag)
+		prefix := r.formatKey(scratchPrefix, fmt.Sprintf("{%d}", tag))
 		if shards[base.FindShard(base.ComputeSlot([]byte(prefix)), len(shards))-1].Leader != leader {
 			continue
 		}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,27 +57,7 @@ func (t *Transport) Receive(lane Lane, handler func(from base.NodeID, payload []
 // Warm completes one round trip to node on lane, so that neither end has to dial for its next messages.
 func (t *Transport) Warm(ctx context.Context, lane Lane, node base.NodeID) error {
 	link := t.getLink(lane, node)
-	result := make(chan error, 1)
-	link.mu.Lock()
-	link.pingSequence++
-	sequence := link.pingSequence
-	link.pings[sequence] = result
-	link.dialBackoff = 0
-	link.mu.Unlock()
-	defer func() {
-		link.mu.Lock()
-		delete(link.pings, sequence)
-		link.mu.Unlock()
-	}()
-	err := ErrUnreachable
-	if link.send(frame{framePing, binary.BigEndian.AppendUint64(nil, sequence)}) {
-		select {
-		case err = <-result:
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	}
-	if err != nil {
+	if err := link.ping(ctx, link.send); err != nil {
 		t.FailureDetector.recordFailure(node, err)
 		return fmt.Errorf("warm %s lane to node %d: %w", lane, node, err)
 	}

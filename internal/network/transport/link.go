@@ -3,6 +3,8 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -23,13 +25,16 @@ const (
 	minDialBackoff        = 10 * time.Millisecond
 	maxDialBackoff        = 250 * time.Millisecond
 	unacknowledgedTimeout = 3 * time.Second
+	// switchTimeout bounds the wait for the peer to read a connection that the link stops using.
+	switchTimeout = 500 * time.Millisecond
 )
 
 // linkKey is the node id followed by one byte for the lane.
 type linkKey uint64
 
 // link is one lane to one peer. Both ends write to the connection that either dialed, so TCP
-// acknowledgements share packets with replies. After simultaneous dials, each may use its own.
+// acknowledgements share packets with replies. After simultaneous dials, the node with the higher id
+// switches to the connection on which the other one writes.
 type link struct {
 	transport *Transport
 	lane      Lane
@@ -42,6 +47,7 @@ type link struct {
 	queue        []frame
 	queuedBytes  int
 	current      *connection // where frames are written; nil if there is none
+	successor    *connection // replaces current at the next write; usually nil
 	epoch        uint64      // counts the values of current
 	dialBackoff  time.Duration
 	dialFailedAt time.Time
@@ -86,7 +92,7 @@ func (l *link) sendWithInlineLimit(f frame, maxInlineBytes int) bool {
 func (l *link) write(f frame, maxInlineBytes int) bool {
 	l.mu.Lock()
 	connection := l.current
-	if connection == nil || l.isWriting || len(f.payload) > maxInlineBytes || l.coalescing.reserveWrite() > 0 {
+	if connection == nil || l.successor != nil || l.isWriting || len(f.payload) > maxInlineBytes || l.coalescing.reserveWrite() > 0 {
 		defer l.mu.Unlock()
 		if l.queuedBytes >= maxQueuedBytes || (connection == nil && time.Since(l.dialFailedAt) < l.dialBackoff) {
 			return false
@@ -131,6 +137,12 @@ func (l *link) drainQueue() {
 		if connection == nil && !l.isLocal {
 			l.mu.Unlock()
 			l.dial()
+			continue
+		}
+		if successor := l.successor; successor != nil {
+			l.successor = nil
+			l.mu.Unlock()
+			l.switchConnection(connection, successor)
 			continue
 		}
 		if delay := l.coalescing.reserveWrite(); delay > 0 {
@@ -178,14 +190,57 @@ func (l *link) acceptConnection(connection *connection) {
 	connection.socket.setUnacknowledgedTimeout(unacknowledgedTimeout)
 	l.mu.Lock()
 	if l.current == nil {
-		l.current, l.dialBackoff = connection, 0
-		l.epoch++
-		marker := frame{frameEpoch, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.transport.incarnation), l.epoch)}
-		connection.appendHeader(marker)
-		connection.plaintext = append(connection.plaintext, marker.payload...)
+		l.setCurrent(connection)
 	}
 	l.mu.Unlock()
 	go l.runReader(connection)
+}
+
+// setCurrent needs l.mu.
+func (l *link) setCurrent(connection *connection) {
+	l.current, l.successor, l.dialBackoff = connection, nil, 0
+	l.epoch++
+	marker := frame{frameEpoch, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.transport.incarnation), l.epoch)}
+	connection.appendHeader(marker)
+	connection.plaintext = append(connection.plaintext, marker.payload...)
+}
+
+// switchConnection runs while isWriting is true. The peer drops what remains of previous once it sees the
+// epoch of successor, so a ping first shows that nothing remains.
+func (l *link) switchConnection(previous, successor *connection) {
+	ctx, cancel := context.WithTimeout(l.transport.ctx, cmp.Or(l.transport.options.switchTimeout, switchTimeout))
+	defer cancel()
+	_ = l.ping(ctx, func(ping frame) bool { return previous.writeFrames([]frame{ping}) == nil }) // A lane may lose messages.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !successor.isClosed {
+		l.setCurrent(successor)
+	}
+}
+
+// ping passes a framePing to send, and waits for its framePong.
+func (l *link) ping(ctx context.Context, send func(frame) bool) error {
+	result := make(chan error, 1)
+	l.mu.Lock()
+	l.pingSequence++
+	sequence := l.pingSequence
+	l.pings[sequence] = result
+	l.dialBackoff = 0
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		delete(l.pings, sequence)
+		l.mu.Unlock()
+	}()
+	if !send(frame{framePing, binary.BigEndian.AppendUint64(nil, sequence)}) {
+		return ErrUnreachable
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (l *link) closeConnection(connection *connection) {
@@ -268,10 +323,26 @@ func (l *link) receiveInOrder(connection *connection, f frame) (isCurrent bool) 
 		}
 	}
 	isCurrent = connection.incarnation == l.peerIncarnation && connection.epoch == l.peerEpoch
-	if isCurrent && f.kind != frameEpoch {
+	if isCurrent && f.kind == frameEpoch {
+		l.followPeer(connection)
+	} else if isCurrent {
 		l.receive(f)
 	}
 	return isCurrent
+}
+
+// followPeer takes the connection on which the peer has begun to write. A switch takes a round trip,
+// for which LaneBarrier has no time.
+func (l *link) followPeer(connection *connection) {
+	if l.lane == LaneBarrier || l.peer > l.transport.GetNodeID() {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.successor = nil
+	if connection != l.current {
+		l.successor = connection
+	}
 }
 
 func (l *link) receive(f frame) {

@@ -69,6 +69,8 @@ type Options struct {
 	IdleTimeout time.Duration
 	// maxHandshakeCount lets a test replace computeHandshakeLimit.
 	maxHandshakeCount int
+	// switchTimeout lets a test replace the constant.
+	switchTimeout time.Duration
 }
 
 type identity struct {

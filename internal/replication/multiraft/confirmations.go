@@ -20,6 +20,9 @@ type confirmationQueue struct {
 	confirmedRounds []confirmedRound
 	needsRequest    bool
 	resumeCheck     resumeCheck
+	// broadcastRound is the last round that was sent to every voter.
+	broadcastRound uint64
+	hedgeDelay     time.Duration
 }
 
 type pendingConfirmation struct {
@@ -57,9 +60,7 @@ func (q *confirmationQueue) sendConfirmationRequests() {
 	}
 	if q.needsRequest {
 		q.needsRequest = false
-		for _, id := range q.membership.voters {
-			q.core.sendSignal(id, signal{kind: itemTermQuery, group: q.group, term: q.hardState.Term, round: q.core.confirmationRound})
-		}
+		q.queryVoters()
 	}
 	confirmedCount, confirmedRound := 0, uint64(0)
 	for _, confirmation := range q.confirmations {

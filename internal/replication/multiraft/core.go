@@ -107,6 +107,9 @@ type Core struct {
 	// fetchedBytes is the size of the old entries that are loaded for lagging followers.
 	fetchedBytes int64
 
+	// hedgeTime is when the unanswered quorum checks are next examined, or 0.
+	hedgeTime time.Duration
+
 	confirmationRound uint64
 	suspendedUntil    time.Duration
 	isHandingOver     bool
@@ -163,6 +166,9 @@ func (c *Core) Flush() {
 			r.proposals.expireProposals()
 		}
 	}
+	if c.hedgeTime != 0 && c.now >= c.hedgeTime {
+		c.hedgeQueries()
+	}
 	c.processDirty()
 	c.proposeQueued()
 	c.processDirty()
@@ -174,10 +180,7 @@ func (c *Core) Flush() {
 
 // GetDeadline returns the monotonic time at which Flush must next be called.
 func (c *Core) GetDeadline() time.Duration {
-	if c.nextWaitTime != 0 {
-		return min(c.nextWaitTime, c.nextTickTime)
-	}
-	return c.nextTickTime
+	return min(c.nextTickTime, cmp.Or(c.nextWaitTime, c.nextTickTime), cmp.Or(c.hedgeTime, c.nextTickTime))
 }
 
 // TakeCompleted returns the requests that have an outcome. The caller completes each of them.

@@ -23,6 +23,10 @@ const (
 	leaderSettleTime = 500 * time.Millisecond
 )
 
+// noResponseContext marks a heartbeat whose response would tell the leader nothing. Raft copies it into the response,
+// which is then not sent. A release that sends it anyway does no harm.
+var noResponseContext = []byte{0}
+
 // leadership moves a group towards its target, and serves lagging followers, while the replica leads.
 type leadership struct {
 	*replica
@@ -31,6 +35,8 @@ type leadership struct {
 	isQuiescent bool
 	// allowsEmptyAppend is set while Raft's empty appends are probes rather than commit notices.
 	allowsEmptyAppend bool
+	// needsResponses is unset while the heartbeats of the last tick only announce the commit index.
+	needsResponses bool
 	// previousCommit is the commit index at the previous tick. A follower that has it is current.
 	previousCommit uint64
 	// changeIndex is the index up to which the log may hold an unapplied membership change.
@@ -106,7 +112,7 @@ func (l *leadership) tickLeader(handOverBudget *int) {
 
 // examineFollowers finds the live followers that lag, and what they need.
 func (l *leadership) examineFollowers() {
-	l.retainedIndex = 0
+	l.retainedIndex, l.needsResponses = 0, false
 	var silent []uint64
 	l.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := base.ReplicaID(raftID)
@@ -118,6 +124,7 @@ func (l *leadership) examineFollowers() {
 		if !progress.RecentActive && mayRespond {
 			silent = append(silent, raftID)
 		}
+		l.needsResponses = l.needsResponses || progress.Match < l.lastIndex || progress.State != tracker.StateReplicate
 		if progress.Match == l.lastIndex {
 			return
 		}

@@ -65,6 +65,7 @@ type peer struct {
 	isContactExtended bool
 	clock             peerClock
 	catchUp           catchUpWindow
+	queries           queryLatency
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
 	batch []byte

@@ -49,6 +49,9 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 		c.sendSignal(from, item)
 		return
 	}
+	if item.kind == itemTermReply {
+		c.getPeer(fromNode).queries.observeReply(item.round, c.now)
+	}
 	if r == nil || r.id.Serial() != item.toSerial || r.install != nil {
 		return
 	}

@@ -283,6 +283,10 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		// append or heartbeat carries the commit index instead; only leaders answer clients.
 	case isAppend && r.withholdsEntries(base.ReplicaID(message.To)):
 	case message.Type == raftpb.MsgAppResp && !message.Reject && r.backlog.withholdAcknowledgement(message):
+	case message.Type == raftpb.MsgHeartbeatResp && slices.Equal(message.Context, noResponseContext):
+	case message.Type == raftpb.MsgHeartbeat && !r.leadership.needsResponses:
+		message.Context = noResponseContext
+		r.core.sendRaftMessage(r.group, message)
 	default:
 		r.core.sendRaftMessage(r.group, message)
 	}

@@ -84,13 +84,18 @@ func (t *Transport) connectSocket(ctx context.Context, address string) (net.Conn
 }
 
 func (t *Transport) newSocket(connection net.Conn) *socket {
-	s := &socket{Conn: connection}
-	s.raw, _ = connection.(syscall.Conn).SyscallConn() // fails only for a nil connection
+	s := newUnregisteredSocket(connection)
 	stopWatching := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
 	s.unregister = func() {
 		stopWatching()
 		t.admitted.Delete(s)
 	}
+	return s
+}
+
+func newUnregisteredSocket(connection net.Conn) *socket {
+	s := &socket{Conn: connection}
+	s.raw, _ = connection.(syscall.Conn).SyscallConn() // fails only for a nil connection
 	read, write := readNonblocking, writeNonblocking
 	if simulated, isSimulated := connection.(MemoryConn); isSimulated {
 		read, write = simulated.TryRead, simulated.TryWrite

@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
@@ -39,6 +40,23 @@ type recorder struct {
 	// permittedStoreID holds the witness.Store.GetID for which a peer or an observation has permitted writes.
 	permittedStoreID atomic.Value
 	isSeeking        atomic.Bool
+	cachedPeers      atomic.Pointer[topologyPeers]
+}
+
+// topologyPeers holds witnesses.peers for one topology.
+type topologyPeers struct {
+	topology *topology.Topology
+	peers    []base.NodeID
+}
+
+// listPeers is called at each contactCheckInterval, so it does not visit every replica again.
+func (r *recorder) listPeers() []base.NodeID {
+	current, cached := r.GetTopology(), r.cachedPeers.Load()
+	if cached == nil || cached.topology != current {
+		cached = &topologyPeers{current, listWitnesses(current, r.GetID()).peers}
+		r.cachedPeers.Store(cached)
+	}
+	return cached.peers
 }
 
 func (r *recorder) getStore() witness.Store { return r.Witness.GetStore(r.GetTopology()) }
@@ -76,7 +94,7 @@ func (r *recorder) seekPermission() {
 	r.Routines.Go(func() {
 		defer r.isSeeking.Store(false)
 		store := r.getStore()
-		if !r.askForPermission(listWitnesses(r.GetTopology(), r.GetID()).peers) {
+		if !r.askForPermission(r.listPeers()) {
 			if isQuiet, _ := store.ObserveIncarnation(r.Context); isQuiet && r.isDiskStillCurrent(store) {
 				r.permittedStoreID.Store(store.GetID())
 			}
@@ -165,12 +183,12 @@ func (r *recorder) writeProgress(store witness.Store, name string) error {
 
 func (r *recorder) listLostContacts() []base.NodeID {
 	contacts := r.Host.GetContacts().Nodes
-	return filterNodes(listWitnesses(r.GetTopology(), r.GetID()).peers, func(node base.NodeID) bool { return !slices.Contains(contacts, node) })
+	return filterNodes(r.listPeers(), func(node base.NodeID) bool { return !slices.Contains(contacts, node) })
 }
 
 // listAbsentPeers includes those of the last contact of a node that is cut off.
 func (r *recorder) listAbsentPeers() []base.NodeID {
-	downPeers := filterNodes(listWitnesses(r.GetTopology(), r.GetID()).peers, func(node base.NodeID) bool { return !r.Host.IsPeerUp(node) })
+	downPeers := filterNodes(r.listPeers(), func(node base.NodeID) bool { return !r.Host.IsPeerUp(node) })
 	return mergeNodes(downPeers, r.listLostContacts())
 }
 

@@ -190,8 +190,18 @@ func (c *Cluster) appendNode(firstPort int) *Node {
 	// A later variable overrides an earlier one, so the caller's GOMAXPROCS takes precedence.
 	threadCount := computeThreadCount(runtime.GOMAXPROCS(0), c.options.NodeCount)
 	node.Environment = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ(), c.options.Environment)
+	node.timerSlack = computeTimerSlack(runtime.GOMAXPROCS(0), c.options.NodeCount)
 	c.nodes = append(c.nodes, node)
 	return node
+}
+
+// computeTimerSlack slows the monitor thread of each Go runtime, which otherwise wakes every 70 µs while its process
+// is active. With several nodes on each core, those are most of the context switches (journal/wake-ups-and-packets.md).
+func computeTimerSlack(coreCount, nodeCount int) time.Duration {
+	if nodeCount >= 4*coreCount {
+		return time.Millisecond
+	}
+	return 0
 }
 
 // computeNodeMemory divides half of the machine's memory between the nodes.

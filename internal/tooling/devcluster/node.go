@@ -27,9 +27,10 @@ type Node struct {
 	Command     []string
 	Environment []string
 
-	id      atomic.Uint32
-	mutex   sync.Mutex // serializes Start
-	process atomic.Pointer[serverProcess]
+	timerSlack time.Duration
+	id         atomic.Uint32
+	mutex      sync.Mutex // serializes Start
+	process    atomic.Pointer[serverProcess]
 }
 
 // serverProcess is one run of a server.
@@ -60,7 +61,7 @@ func (n *Node) Start() error {
 	defer func() { _ = logFile.Close() }()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Env, command.Stdout, command.Stderr = n.Environment, logFile, logFile
-	if err := StartProcess(command); err != nil {
+	if err := startWithTimerSlack(command, n.timerSlack); err != nil {
 		return fmt.Errorf("start server %s: %w", n.ClientAddress, err)
 	}
 	process := &serverProcess{command: command, exited: make(chan struct{})}

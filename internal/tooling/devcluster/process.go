@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+	"time"
 )
 
 // getSpawnQueue returns the queue of a goroutine that owns an operating system thread for the
@@ -21,13 +22,18 @@ var getSpawnQueue = sync.OnceValue(func() chan<- func() {
 
 // StartProcess starts command in a process group of its own, so that a terminal's SIGINT reaches
 // only this process. On Linux the child is killed when this process ends for any reason.
-func StartProcess(command *exec.Cmd) error {
+func StartProcess(command *exec.Cmd) error { return startWithTimerSlack(command, 0) }
+
+func startWithTimerSlack(command *exec.Cmd, timerSlack time.Duration) error {
 	attributes := newProcessAttributes()
 	if command.SysProcAttr != nil {
 		attributes.Credential = command.SysProcAttr.Credential
 	}
 	command.SysProcAttr = attributes
 	result := make(chan error)
-	getSpawnQueue() <- func() { result <- command.Start() }
+	getSpawnQueue() <- func() {
+		setTimerSlack(timerSlack)
+		result <- command.Start()
+	}
 	return <-result
 }

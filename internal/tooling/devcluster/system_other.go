@@ -2,9 +2,14 @@
 
 package devcluster
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func setTimerSlack(time.Duration) {}
 
 // getMachineMemory assumes a small development machine.
 func getMachineMemory() int64 { return 8 << 30 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -24,12 +25,14 @@ const recordBytes = 24 + 200
 var (
 	dataGigabytes    = flag.Float64("gigabytes", 10, "size of one copy of the data of the restore/ and large-data/ scenarios")
 	seedLocation     = flag.String("seed-location", "", "URL below which those scenarios store their data sets instead, such as an S3 bucket; they are not deleted")
+	bucketMegabytes  = flag.Float64("bucket-megabytes", 200, "bandwidth of the bucket of restore/s3, in MB/s")
 	repositoryParent = flag.String("repository-parent", "", "directory for the repositories of those scenarios (default: beside the nodes' data)")
 )
 
 func listRestoreScenarios() []scenario {
 	return []scenario{
 		{"restore/90-shards", measureRestore(smallCluster)},
+		{"restore/s3", measureRestoreFromBucket},
 		{"restore/1-shard", measureRestore(devcluster.Options{NodeCount: 3, ShardCount: 1})},
 		{"restore/1-shard-1-replica", measureRestore(devcluster.Options{NodeCount: 1, ShardCount: 1})},
 	}
@@ -43,7 +46,12 @@ func newSeedConfig(rate float64) workload.Config {
 }
 
 // restoreSeed restores the seed of newSeedConfig into s, and returns the duration of the command.
-func (t *trial) restoreSeed(s system) (duration time.Duration, err error) {
+func (t *trial) restoreSeed(s system) (time.Duration, error) {
+	return t.restoreServedSeed(s, func(location string) string { return location })
+}
+
+// restoreServedSeed is restoreSeed. serve returns the location at which the nodes read the stored seed.
+func (t *trial) restoreServedSeed(s system, serve func(location string) string) (duration time.Duration, err error) {
 	location, err := os.MkdirTemp(cmp.Or(*repositoryParent, t.directory), "seed-")
 	if err != nil {
 		return 0, err
@@ -63,7 +71,7 @@ func (t *trial) restoreSeed(s system) (duration time.Duration, err error) {
 	}
 	syscall.Sync()
 	startTime := time.Now()
-	output, err := s.RunAdmin(t.ctx, "restore", "latest", "--repository", location, "--json")
+	output, err := s.RunAdmin(t.ctx, "restore", "latest", "--repository", serve(location), "--json")
 	duration = time.Since(startTime)
 	var operation restore.Operation
 	if err == nil {
@@ -94,9 +102,51 @@ func measureRestore(options devcluster.Options) func(*trial) error {
 			t.record("MB/s", rate/1e6)
 			t.record("disk_MB/s", diskRate/1e6)
 			t.record("of_disk", rate/diskRate)
-			return t.recordPeakMemory(s, "peak_rss_MiB")
+			return errors.Join(t.recordFirstPoint(s), t.recordPeakMemory(s, "peak_rss_MiB"))
 		})
 	}
+}
+
+// measureRestoreFromBucket compares the rate at which a restore reads with the bandwidth of a slowBucket.
+func measureRestoreFromBucket(t *trial) error {
+	options := devcluster.Options{NodeCount: 3, ShardCount: 32, Environment: []string{
+		"AWS_ACCESS_KEY_ID=benchmark", "AWS_SECRET_ACCESS_KEY=benchmark", "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
+		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	}}
+	return t.withStillpoint(options, clusterclient.Options{}, func(s system) error {
+		bucket := &slowBucket{bytesPerSecond: *bucketMegabytes * 1e6}
+		server := httptest.NewUnstartedServer(bucket)
+		defer server.Close()
+		duration, err := t.restoreServedSeed(s, func(directory string) string {
+			bucket.files = os.DirFS(filepath.Dir(directory))
+			server.Start()
+			return fmt.Sprintf("s3://seeds/%s?endpoint=%s&region=us-east-1", filepath.Base(directory), server.URL)
+		})
+		if err != nil {
+			return err
+		}
+		server.Close()
+		t.record("read_MB", float64(bucket.byteCount)/1e6)
+		t.record("of_bucket", float64(bucket.byteCount)/duration.Seconds()/bucket.bytesPerSecond)
+		t.record("MB/request", float64(bucket.byteCount)/1e6/float64(bucket.requestCount))
+		return errors.Join(t.recordFirstPoint(s), t.recordPeakMemory(s, "peak_rss_MiB"))
+	})
+}
+
+// recordFirstPoint records the time until the repository has a cut of the restored data.
+func (t *trial) recordFirstPoint(s system) error {
+	startTime := time.Now()
+	store, err := repository.Open(t.ctx, s.Repository, repository.Options{})
+	if err != nil {
+		return err
+	}
+	for ; t.ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if cut, err := repository.NewSelector(store).Resolve(t.ctx, "@now", ""); err == nil && cut.Generation > 1 {
+			t.record("first_point_s", time.Since(startTime).Seconds())
+			break
+		}
+	}
+	return errors.Join(t.ctx.Err(), store.Close())
 }
 
 // recordPeakMemory records the largest resident size that a node has had.

@@ -72,6 +72,7 @@ func (m *Manager) UpdateSettings(now Clock, user string, change func(*Settings))
 func (m *Manager) AddEvent(now Clock, event repository.Event) []Action {
 	m.now = now
 	m.addEvent(event)
+	m.dropDamagedParents(func(parent repository.Manifest) bool { return repository.CheckPointIntact(parent, event.Gaps) != nil })
 	return m.advance()
 }
 
@@ -189,6 +190,7 @@ func (m *Manager) SetDamage(now Clock, id, reason string) []Action {
 		event.Kind, outcome = repository.EventDamage, Attempt{State: StateFailed, Cause: CauseDamaged, Reason: truncateText(reason)}
 	}
 	m.addEvent(event)
+	m.dropDamagedParents(func(parent repository.Manifest) bool { return isDamaged && parent.ID == id })
 	for index := range c.Attempts {
 		if attempt := &c.Attempts[index]; attempt.ID == id {
 			attempt.State, attempt.Cause, attempt.Reason = outcome.State, outcome.Cause, outcome.Reason

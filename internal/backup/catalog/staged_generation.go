@@ -165,6 +165,18 @@ func (s *chainSet) adoptStagedUpload(job *mergeJob) bool {
 	return true
 }
 
+// dropDamagedParents keeps later cuts from naming a parent that the scrub has found damaged before any cut named it.
+func (m *Manager) dropDamagedParents(isDamaged func(repository.Manifest) bool) {
+	c := &m.catalog
+	if c.Staged.Parent != nil && isDamaged(*c.Staged.Parent) {
+		m.chains.addUnusedParent(c.Staged.Parent)
+		c.Staged.Parent = nil
+	}
+	if c.Parent != nil && isDamaged(*c.Parent) && !c.IsParentNamed {
+		m.attempts.resetChains("the restored cut is damaged", func(index int) bool { return c.Chains[index].InheritsBase })
+	}
+}
+
 // releaseParent forgets Header.Parent once no chain inherits from it.
 func (s *chainSet) releaseParent() {
 	c := &s.catalog

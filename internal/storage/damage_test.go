@@ -107,7 +107,7 @@ func TestDamageCostsOneGroupAndEndsWithItsReplacement(t *testing.T) {
 			if id := <-reports; id != 2 || !errors.Is(damaged.GetDamage(), base.ErrCorrupt) {
 				t.Fatalf("damaged group = %d with cause %v, expected 2 and ErrCorrupt", id, damaged.GetDamage())
 			}
-			for range 2 * stopSublevelCount {
+			for range 2 * stopDepth {
 				requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, 1), 0, 1, nil), writeRange(damaged, 0, 1, nil), engine.Flush()))
 			}
 			requireNoError(t, engine.exciseDamagedFiles())

@@ -33,7 +33,7 @@ func TestWritesResumeAfterOneFailedCompaction(t *testing.T) {
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		for batchCount := 0; batchCount < 4*stopSublevelCount && err == nil; batchCount++ {
+		for batchCount := 0; batchCount < 4*stopDepth && err == nil; batchCount++ {
 			err = writeRange(group, 0, 600, make([]byte, 1000))
 		}
 		result <- err

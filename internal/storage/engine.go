@@ -70,9 +70,10 @@ type Engine struct {
 	// reserveFileBytes belongs to growReserveFile.
 	reserveFileBytes int64
 
+	hasNewScans        atomic.Bool
 	hasBackgroundError atomic.Bool
 	failedCompaction   atomic.Pointer[pebble.CompactionInfo]
-	sublevels          sublevelCache
+	depth              depthCache
 
 	lastKeyspace   atomic.Uint32
 	lastStagedFile atomic.Uint64

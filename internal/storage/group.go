@@ -23,6 +23,9 @@ type Group struct {
 	// replayDuration is the sum of Batch.RecordReplayCost since the last freeze.
 	replayDuration atomic.Int64
 
+	// scanCount counts the scans since level 0 was last merged for their sake.
+	scanCount atomic.Int64
+
 	batch  Batch
 	expiry expiryIndex
 	// indexSizes has the size of the keyspace when buildExpiryIndexes last checked it, and that of the

@@ -18,9 +18,9 @@ const (
 	workDivisor       = 4
 	// An sstable writer holds about writerCopyCount copies of a block, and a reader readerCopyCount.
 	writerCopyCount, readerCopyCount = 8, 2
-	// minStopSublevelCount is above the count at which compactions start.
-	minStopSublevelCount = urgentSublevelCount
-	compactionCopyCount  = writerCopyCount + minStopSublevelCount*readerCopyCount
+	// A compaction may have to read minLargeRunCount runs with large values, however large those are.
+	minLargeRunCount    = 6
+	compactionCopyCount = writerCopyCount + minLargeRunCount*readerCopyCount
 )
 
 // largeValueTracker remembers the largest value of about the last largeValueTimeout. Concurrent updates may be lost.

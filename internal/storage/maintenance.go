@@ -22,6 +22,9 @@ func (e *Engine) startMaintenance() {
 		err := e.refreshSizes()
 		syncutil.Wake(e.checkpoints.spaceWakeups)
 		e.trimChangeLogs()
+		if e.hasNewScans.Swap(false) {
+			e.wakeCompactions()
+		}
 		e.resizeBlockCache()
 		filterBytesGauge.Set(float64(e.files.GetFilterBytes()))
 		return errors.Join(err, e.exciseDamagedFiles())

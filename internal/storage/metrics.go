@@ -13,7 +13,7 @@ var (
 		Name: "stillpoint_storage_pins", Help: "Open pins, of snapshot attempts and replica transfers.",
 	})
 	sublevelsGauge = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "stillpoint_storage_level0_sublevels", Help: "Flush sweeps that wait for compaction, as of the last flush or compaction.",
+		Name: "stillpoint_storage_level0_sublevels", Help: "Sorted runs in level 0 of the replica that has most, as of the last flush or compaction.",
 	})
 	flushedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_storage_flushed_bytes_total", Help: "Memory of the memtables that were flushed.",

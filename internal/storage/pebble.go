@@ -4,10 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"math"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
@@ -18,19 +17,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
-// Each flush sweep adds a sublevel to level 0. Compactions start at 3 to 5 sublevels, and are paced
-// less and less from urgentSublevelCount to unpacedSublevelCount. Flushes wait at stopSublevelCount.
 const (
-	urgentSublevelCount  = 6
-	unpacedSublevelCount = 12
-	stopSublevelCount    = 24
 	// Compactions take a quarter of the cores. Pebble adds one for every sublevelsPerCompaction, up to half of the cores.
 	minCompactionConcurrency = 3
 	maxCompactionConcurrency = 8
-	sublevelsPerCompaction   = 4
-	// Each compaction of level 0 rewrites the level below it. That level must be small even on a large node,
-	// because the flushes that bound the replay time are.
-	minBaseLevelBytes, maxBaseLevelBytes = 64 << 20, 256 << 20
+	sublevelsPerCompaction   = 12
+	// A stack that leaves level 0 rewrites its part of the level below, whose size follows Options.MemoryBytes.
+	minBaseLevelBytes, maxBaseLevelBytes = 64 << 20, 4 << 30
 	// deletionBytesPerSecond paces the deletion of obsolete files. Pebble exceeds it when they
 	// accumulate or the disk is nearly full.
 	deletionBytesPerSecond = 128 << 20
@@ -38,6 +31,8 @@ const (
 	// Larger blocks speed up scans and compactions and slow down uncached point reads.
 	blockBytes      = 8 << 10
 	indexBlockBytes = 32 << 10
+	// A read probes a filter in each run of level 0, so those have 0.3% false positives instead of 1%.
+	level0FilterBits, lowerLevelFilterBits = 16, 10
 	// maxFileBytes also bounds a filter block, which is read as a whole.
 	maxFileBytes = 64 << 20
 )
@@ -56,12 +51,11 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		// Nothing is written through Pebble's memtable.
 		DisableWAL:   true,
 		MemTableSize: 64 << 10,
-		// The threshold is twice the sublevel count. It is random, so that nodes under equal load
-		// compact at different times.
-		L0CompactionThreshold:      6 + rand.IntN(5),
-		L0StopWritesThreshold:      1000,
-		L0CompactionFileThreshold:  maxSeparateGroupCount * unpacedSublevelCount,
-		LBaseMaxBytes:              min(max(2*e.flusher.budgetBytes, minBaseLevelBytes), maxBaseLevelBytes),
+		// planCompaction, not Pebble, selects the compactions of level 0.
+		L0CompactionThreshold:      math.MaxInt32,
+		L0StopWritesThreshold:      math.MaxInt32,
+		L0CompactionFileThreshold:  math.MaxInt32,
+		LBaseMaxBytes:              min(max(e.options.MemoryBytes, minBaseLevelBytes), maxBaseLevelBytes),
 		CompactionConcurrencyRange: e.getCompactionConcurrency,
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},
@@ -86,9 +80,11 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.L0CompactionConcurrency = sublevelsPerCompaction
+	options.Experimental.CompactionDebtConcurrency = math.MaxUint64 // Pebble counts all of level 0 as debt.
 	// The scans of an export must not start compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID}
+	options.Levels[0].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID, BitsPerKey: level0FilterBits}
+	options.Levels[1].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID, BitsPerKey: lowerLevelFilterBits}
 	options.Filters = map[string]pebble.FilterPolicy{pebbleutil.UndividedFilterPolicy.Name(): pebbleutil.UndividedFilterPolicy}
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
@@ -134,11 +130,6 @@ func (e *Engine) getCompactionConcurrency() (lower, upper int) {
 	return min(max(runtime.GOMAXPROCS(0)/4, 1), minCompactionConcurrency, upper), upper
 }
 
-// getStopSublevelCount is lower for large values, because a compaction reads all sublevels at once.
-func (e *Engine) getStopSublevelCount() int {
-	return min(max(e.limitConcurrency(readerCopyCount), minStopSublevelCount), stopSublevelCount)
-}
-
 // getMaxOpenFiles gives a sixth of the process's file descriptors to Pebble, and as many to the FileSets.
 // Pebble's default of 1,000 covers 64 GB, beyond which most reads would first open a file and read its metadata.
 func getMaxOpenFiles() int {
@@ -147,45 +138,6 @@ func getMaxOpenFiles() int {
 		return 0
 	}
 	return int(min(limit.Cur/6, 1<<20))
-}
-
-// sublevelCache limits the rate of Pebble's Metrics, which takes its locks.
-type sublevelCache struct {
-	mutex        sync.Mutex
-	count        int
-	isCompacting bool
-	expiry       time.Time
-}
-
-func (e *Engine) getSublevelCount() (count int, isCompacting bool) {
-	cache := &e.sublevels
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if now := time.Now(); now.After(cache.expiry) && e.snapshot.Load() != nil {
-		cache.count, cache.isCompacting, cache.expiry = 0, false, now.Add(compactionPollInterval)
-		for d := range e.yieldDatabases {
-			if metrics := d.Metrics(); int(metrics.Levels[0].Sublevels) >= cache.count {
-				cache.count, cache.isCompacting = int(metrics.Levels[0].Sublevels), metrics.Compact.NumInProgress > 0
-			}
-		}
-		sublevelsGauge.Set(float64(cache.count))
-	}
-	return cache.count, cache.isCompacting
-}
-
-// isWaitingForCompactions reports whether flushes should pause. After a compaction has failed, Pebble
-// avoids its keys for a while and sets no timer, so only an ingestion starts the next one.
-func (e *Engine) isWaitingForCompactions() bool {
-	count, isCompacting := e.getSublevelCount()
-	return count >= e.getStopSublevelCount() && isCompacting
-}
-
-func (e *Engine) getCompactionUrgency() float64 {
-	count, _ := e.getSublevelCount()
-	if e.isSpaceShort() || 2*count >= e.getStopSublevelCount() {
-		return 1
-	}
-	return float64(count-urgentSublevelCount) / (unpacedSublevelCount - urgentSublevelCount)
 }
 
 // pebbleLogger sends Pebble's messages to log/slog.

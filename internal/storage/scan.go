@@ -46,6 +46,7 @@ func (v *view) scanBelow(overlay memtableView, request scanRequest) (resumeKey [
 		e := v.group.engine
 		defer e.scanMemory.releaseBytes(e.reserveScanMemory(v.space))
 	}
+	v.group.noteScan()
 	var stored pebbleutil.BoundedIterator
 	lower, upper := v.space.encodeBounds(sectionRecords, request.lower, request.upper)
 	if err := stored.Open(v.snapshot.findDatabase(v.space).Snapshot, lower, upper, request.isReverse, request.maxTombstoneCount); err != nil {

@@ -94,6 +94,9 @@ func (e *Engine) newSnapshot() *sharedSnapshot {
 // publishSnapshot makes new views use snapshot. The caller releases the result.
 func (e *Engine) publishSnapshot(snapshot *sharedSnapshot) (previous *sharedSnapshot) {
 	previous = e.snapshot.Swap(snapshot)
+	if snapshot != nil {
+		e.wakeCompactions()
+	}
 	switch {
 	case previous == nil || previous.databases[0].files.Load() == nil:
 	case snapshot == nil:

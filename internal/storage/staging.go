@@ -121,7 +121,11 @@ func (s *stagedFiles) createFile(space keyspace) error {
 	if e.sizes.Load().byKeyspace[space].hasLongKeys {
 		s.longKeySpace = space
 	}
-	options, sizes := e.pebbleOptions.MakeWriterOptions(0, e.root.TableFormat()), selectBlockSizes(s.longKeySpace == space)
+	level := 0
+	if s.isBulkLoad {
+		level = 1 // The files go to the bottom level, which has the same options.
+	}
+	options, sizes := e.pebbleOptions.MakeWriterOptions(level, e.root.TableFormat()), selectBlockSizes(s.longKeySpace == space)
 	options.BlockSize, options.IndexBlockSize = sizes.DataBytes, sizes.IndexBytes
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), options)
 	s.startBytes, s.longKeyBytes = s.addedBytes, 0

@@ -44,6 +44,8 @@ const (
 type FilterPolicy struct {
 	// ParseID is part of the stored format: its result for a key must never change.
 	ParseID func(key []byte) (id []byte, isID bool)
+	// BitsPerKey sizes the part for other keys in new filters. Reading does not depend on it.
+	BitsPerKey int
 }
 
 const partSizeBytes = 4
@@ -90,7 +92,7 @@ func (p *FilterPolicy) mayPartContain(part filterPart, key []byte) bool {
 
 // NewWriter implements pebble.FilterPolicy.
 func (p *FilterPolicy) NewWriter(filterType pebble.FilterType) pebble.FilterWriter {
-	return &filterWriter{policy: p, otherPart: UndividedFilterPolicy.NewWriter(filterType)}
+	return &filterWriter{policy: p, otherPart: bloom.FilterPolicy(p.BitsPerKey).NewWriter(filterType)}
 }
 
 type filterWriter struct {

@@ -8,21 +8,35 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// CompactionScheduler grants compactions up to Pebble's own concurrency limit. It is the default
-// scheduler without the 100 ms ticker, which costs an idle node 0.4% of a core. The zero value is ready.
+// CompactionScheduler starts the compactions of a Level0Planner and those that Pebble picks, up to Pebble's own
+// concurrency limit. It has no ticker, which would cost an idle node 0.4% of a core. The zero value is ready.
 type CompactionScheduler struct {
-	database   pebble.DBForCompaction
 	granters   sync.WaitGroup
 	delayNanos atomic.Int64
 
 	// mutex is never held during a call that takes Pebble's mutex.
-	mutex          sync.Mutex
+	mutex sync.Mutex
+	// database and plan are set once, by Start.
+	database       *pebble.DB
+	plan           Level0Planner
 	runningCount   int
 	isUnregistered bool
+	// isGranting means that runGranter is running, and isWoken that it must look for compactions again.
+	isGranting, isWoken bool
+}
+
+// Start looks for compactions of the open database in the background. Only the arguments of the first call count.
+func (s *CompactionScheduler) Start(database *pebble.DB, plan Level0Planner) {
+	s.mutex.Lock()
+	if s.database == nil {
+		s.database, s.plan = database, plan
+	}
+	s.mutex.Unlock()
+	s.wake()
 }
 
 // Register implements pebble.CompactionScheduler.
-func (s *CompactionScheduler) Register(_ int, database pebble.DBForCompaction) { s.database = database }
+func (*CompactionScheduler) Register(int, pebble.DBForCompaction) {}
 
 // Unregister implements pebble.CompactionScheduler.
 func (s *CompactionScheduler) Unregister() {
@@ -32,38 +46,57 @@ func (s *CompactionScheduler) Unregister() {
 	s.granters.Wait()
 }
 
-// TrySchedule implements pebble.CompactionScheduler.
+// TrySchedule implements pebble.CompactionScheduler. It makes Pebble wait, so that the planner can go first.
 func (s *CompactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.wake()
+	return false, nil
+}
+
+// UpdateGetAllowedWithoutPermission implements pebble.CompactionScheduler.
+func (s *CompactionScheduler) UpdateGetAllowedWithoutPermission() { s.wake() }
+
+// wake looks for compactions in the background. The caller may hold Pebble's mutex.
+func (s *CompactionScheduler) wake() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isWoken = true
+	if !s.isGranting && !s.isUnregistered && s.database != nil {
+		s.isGranting = true
+		s.granters.Go(s.runGranter)
+	}
+}
+
+func (s *CompactionScheduler) runGranter() {
+	for s.takeWakeup() {
+		for s.tryGrant() {
+			isWaiting, _ := s.database.GetWaitingCompaction()
+			isQueued := queueLevel0Compaction(s.database, s.plan, isWaiting)
+			if s.database.Schedule(s) {
+				continue
+			}
+			s.releaseGrant()
+			if !isQueued {
+				break
+			}
+		}
+	}
+}
+
+func (s *CompactionScheduler) takeWakeup() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isGranting, s.isWoken = s.isWoken, false
+	return s.isGranting
+}
+
+func (s *CompactionScheduler) tryGrant() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isUnregistered || s.runningCount >= s.database.GetAllowedWithoutPermission() {
-		return false, nil
+		return false
 	}
 	s.runningCount++
-	return true, s
-}
-
-// UpdateGetAllowedWithoutPermission implements pebble.CompactionScheduler. Pebble may hold its mutex.
-func (s *CompactionScheduler) UpdateGetAllowedWithoutPermission() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isUnregistered && s.database != nil {
-		s.granters.Go(s.grantWaitingCompactions)
-	}
-}
-
-func (s *CompactionScheduler) grantWaitingCompactions() {
-	for {
-		if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting {
-			return
-		}
-		if isGranted, _ := s.TrySchedule(); !isGranted {
-			return
-		}
-		if !s.database.Schedule(s) {
-			s.releaseGrant()
-		}
-	}
+	return true
 }
 
 func (s *CompactionScheduler) releaseGrant() {
@@ -72,14 +105,14 @@ func (s *CompactionScheduler) releaseGrant() {
 	s.runningCount--
 }
 
-// DelayRetry makes the compaction that is ending keep its grant for delay. Pebble repeats a failed compaction of L0 at once.
+// DelayRetry makes the compaction that is ending keep its grant for delay. A failed compaction of level 0 is otherwise repeated at once.
 func (s *CompactionScheduler) DelayRetry(delay time.Duration) { s.delayNanos.Store(int64(delay)) }
 
 // Done implements pebble.CompactionGrantHandle.
 func (s *CompactionScheduler) Done() {
 	time.Sleep(time.Duration(s.delayNanos.Swap(0)))
 	s.releaseGrant()
-	s.UpdateGetAllowedWithoutPermission()
+	s.wake()
 }
 
 // Started implements pebble.CompactionGrantHandle. The scheduler needs no measurements.

@@ -12,7 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
-// memtableChanges is a recordCursor over entries that are sorted, and distinct in their keys.
+// memtableChanges is a recordCursor over entries that are sorted. mergeCursors skips the older versions of a key.
 type memtableChanges struct {
 	chunks  arena
 	items   []orderItem
@@ -21,15 +21,8 @@ type memtableChanges struct {
 
 // newMemtableChanges selects the entries of view after afterIndex. It sorts only those.
 func newMemtableChanges(view memtableView, afterIndex uint64) *memtableChanges {
-	var items []orderItem
-	for location := address(0); location < view.end; {
-		location = view.chunks.findNext(location)
-		if version := view.chunks.getEntry(location); version.getIndex() > afterIndex {
-			items = append(items, orderItem{abbreviateKey(version.getKey()), location})
-		}
-	}
-	view.chunks.sortItems(items)
-	return &memtableChanges{chunks: view.chunks, items: slices.CompactFunc(items, view.chunks.haveEqualKeys)}
+	items := view.chunks.sortEntries(0, view.end, afterIndex+1)
+	return &memtableChanges{chunks: view.chunks, items: items}
 }
 
 func (c *memtableChanges) Advance() (bool, error) {

@@ -61,6 +61,10 @@ type Group struct {
 	cachedRows          *memtable
 	cacheVersion        uint64
 	isQueuedForEviction bool
+	// deletedRowCount estimates how many of cachedRows have been deleted.
+	deletedRowCount int
+	// spareValueBytes is the unused end of the buffer that holds the latest results of Get.
+	spareValueBytes []byte
 }
 
 // resetLocked discards the memtables and refers to space, whose stored state is described by stored.
@@ -108,6 +112,8 @@ type Batch struct {
 	// space identifies the state on which the batch is based.
 	space keyspace
 	reads batchReads
+	// spareValueBytes is like that of Group, for the reads of writes.
+	spareValueBytes []byte
 }
 
 // NewBatch returns an empty batch. A group has one batch at a time: the call invalidates the
@@ -167,7 +173,7 @@ func (b *Batch) GetByteCount() int64 { return b.writes.getByteCount() }
 func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 	tag := computeTag(key)
 	if version := b.writes.find(tag, key, latestAddress); version != nil {
-		return version.copyValue()
+		return version.copyValue(&b.spareValueBytes)
 	}
 	// Only this batch can change the group, so the latest state needs no view.
 	value, found, err := b.group.getLatest(tag, key, b)
@@ -195,7 +201,7 @@ func (g *Group) getLatest(tag uint64, key []byte, batch *Batch) ([]byte, bool, e
 		if version.getIndex() == 0 { // It is a cached row.
 			batch.noteStoredRead()
 		}
-		return version.copyValue()
+		return version.copyValue(&g.spareValueBytes)
 	}
 	if g.isDescriptorLost {
 		defer g.mutex.Unlock()

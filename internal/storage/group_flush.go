@@ -19,6 +19,8 @@ type groupFlush struct {
 	expiries []expiringEntry
 	// defersDiscards moves the discarded ranges to the next memtable.
 	defersDiscards bool
+	// discardedRanges has the ranges that this flush deletes, disjoint and in ascending order.
+	discardedRanges []keyRange
 }
 
 // freeze makes the active memtable the frozen one, unless a failed flush has left one. It returns nil
@@ -66,7 +68,7 @@ func (f *groupFlush) write(files *stagedFiles) error {
 	for _, expiring := range f.expiries {
 		f.run.byteCount += int64(expiryTimeBytes + len(expiring.key)) // They share the run's last file.
 	}
-	f.group.refreshCachedRows(f.frozen)
+	f.refreshCachedRows()
 	if err := files.set(f.space.encodeKey(sectionDescriptor, nil), f.next.encode(appendRun(f.runs, f.run))); err != nil {
 		return err
 	}
@@ -98,10 +100,10 @@ func (f *groupFlush) writeRecords(files *stagedFiles) (firstFileIndex int, ages 
 		}
 		return err
 	}
-	for _, discarded := range mergeRanges(f.frozen.memtable.discardedRanges) {
-		if f.defersDiscards {
-			break
-		}
+	if !f.defersDiscards {
+		f.discardedRanges = mergeRanges(f.frozen.memtable.discardedRanges)
+	}
+	for _, discarded := range f.discardedRanges {
 		err = writeUpTo(discarded.lower)
 		if err == nil {
 			err = files.deleteRange(f.space.encodeBounds(sectionRecords, discarded.lower, discarded.upper))
@@ -134,6 +136,8 @@ func mergeRanges(ranges []keyRange) (merged []keyRange) {
 func (f *groupFlush) finish() (freedBytes int64) {
 	g := f.group
 	g.mutex.Lock()
+	outdatedRows := f.takeOutdatedRowsLocked()
+	defer f.restoreCachedRows(outdatedRows)
 	defer g.mutex.Unlock()
 	if f.defersDiscards {
 		if g.active == nil {
@@ -143,8 +147,6 @@ func (f *groupFlush) finish() (freedBytes int64) {
 		g.active.addDiscardedRanges(mergeRanges(g.frozen.discardedRanges)...)
 		g.engine.flusher.reserve(g.active.byteCount - previousBytes)
 		g.isDirty = true
-	} else if len(g.frozen.discardedRanges) > 0 {
-		g.invalidateCachedRowsLocked()
 	}
 	if len(f.expiries) > 0 {
 		g.expiry.rewindLocked(f.expiries[0].expiryMillis)

@@ -15,6 +15,8 @@ const (
 	offsetBits  = 16
 	addressBits = 36
 	addressMask = 1<<addressBits - 1
+	// slotReadBit marks the slot of a key that was read. Entries are aligned, so no address has that bit.
+	slotReadBit = 1
 	// chunkBytes is the size of a pooled chunk. A memtable's first chunks are smaller, and an entry of
 	// more than maxSharedEntryBytes has a chunk of its own.
 	chunkBytes           = 1 << offsetBits
@@ -88,6 +90,11 @@ func (a arena) getEntry(location address) entry {
 	return a[location>>offsetBits-1][location&(chunkBytes-1):]
 }
 
+// prefetch starts to load the header and the key of an entry.
+func (a arena) prefetch(location address) {
+	cpucache.PrefetchElements(a.getEntry(location), prefetchedEntryBytes)
+}
+
 // findNext returns the address that follows location, which is 0 or not the last entry.
 func (a arena) findNext(location address) address {
 	if location != 0 {
@@ -105,7 +112,7 @@ func (a arena) findNext(location address) address {
 // guards all fields except order.
 type memtable struct {
 	chunks arena
-	// slots has hash tag<<addressBits | address of the newest version, or 0 for an empty slot. The
+	// slots has hash tag<<addressBits | address of the newest version | slotReadBit, or 0 for an empty slot. The
 	// tag's low bits select the first slot to probe, so that growing reads no entry.
 	slots       []uint64
 	keyCount    int
@@ -132,6 +139,8 @@ type memtable struct {
 	entryCount   int
 }
 
+func getSlotAddress(slot uint64) address { return address(slot & addressMask &^ slotReadBit) }
+
 // computeTag gives the records of a transaction id one tag in all buckets, so that one probe excludes them all.
 func computeTag(key []byte) uint64 {
 	if id, isID := parseTransactionID(key); isID {
@@ -148,7 +157,7 @@ func (t *memtable) findTag(tag uint64) address {
 	mask := uint64(len(t.slots) - 1)
 	for index := tag; ; index++ {
 		if slot := t.slots[index&mask]; slot == 0 || slot>>addressBits == tag {
-			return address(slot & addressMask)
+			return getSlotAddress(slot)
 		}
 	}
 }
@@ -158,18 +167,22 @@ func (t *memtable) findSlot(tag uint64, key []byte) *uint64 {
 	mask := uint64(len(t.slots) - 1)
 	for index := tag; ; index++ {
 		slot := &t.slots[index&mask]
-		if *slot == 0 || *slot>>addressBits == tag && bytes.Equal(t.chunks.getEntry(address(*slot&addressMask)).getKey(), key) {
+		if *slot == 0 || *slot>>addressBits == tag && bytes.Equal(t.chunks.getEntry(getSlotAddress(*slot)).getKey(), key) {
 			return slot
 		}
 	}
 }
 
-// find returns the newest version of key whose address is at most end, or nil. t may be nil.
+// find returns the newest version of key whose address is at most end, or nil. It marks key as read. t may be nil.
 func (t *memtable) find(tag uint64, key []byte, end address) entry {
 	if t == nil || t.keyCount == 0 {
 		return nil
 	}
-	for location := address(*t.findSlot(tag, key) & addressMask); location != 0; {
+	slot := t.findSlot(tag, key)
+	if *slot != 0 && *slot&slotReadBit == 0 {
+		*slot |= slotReadBit
+	}
+	for location := getSlotAddress(*slot); location != 0; {
 		version := t.chunks.getEntry(location)
 		if location <= end {
 			return version
@@ -185,7 +198,7 @@ func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index ui
 		t.growSlots()
 	}
 	slot := t.findSlot(tag, key)
-	previous := address(*slot & addressMask)
+	previous := getSlotAddress(*slot)
 	size := entryHeaderBytes + len(key) + len(value)
 	var version entry
 	if previous == 0 {
@@ -197,7 +210,7 @@ func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index ui
 		version = t.allocateEntry(size)
 		binary.LittleEndian.PutUint64(version[16:], uint64(len(key))<<addressBits|uint64(previous))
 		copy(version[entryHeaderBytes:], key)
-		*slot = tag<<addressBits | uint64(t.lastAddress)
+		*slot = tag<<addressBits | uint64(t.lastAddress) | *slot&slotReadBit
 	}
 	valueLength := uint32(len(value))
 	if isTombstone {
@@ -206,7 +219,7 @@ func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index ui
 	binary.LittleEndian.PutUint32(version[4:], valueLength)
 	binary.LittleEndian.PutUint64(version[8:], index)
 	copy(version[entryHeaderBytes+len(key):], value)
-	return address(*slot & addressMask)
+	return getSlotAddress(*slot)
 }
 
 // putAll stores the newest version of every key of source, and its discarded ranges. source must then be reset.
@@ -225,12 +238,12 @@ func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) 
 		newBytes := 0
 		for _, slot := range slots {
 			if !t.prefetchEntry(slot >> addressBits) {
-				newBytes += min(source.chunks.getEntry(address(slot&addressMask)).getSize(), minChunkBytes)
+				newBytes += min(source.chunks.getEntry(getSlotAddress(slot)).getSize(), minChunkBytes)
 			}
 		}
 		cpucache.PrefetchElements(t.free, newBytes)
 		for _, slot := range slots {
-			version := source.chunks.getEntry(address(slot & addressMask))
+			version := source.chunks.getEntry(getSlotAddress(slot))
 			t.putVersion(slot>>addressBits, version, index, getExpiry(version))
 		}
 	}
@@ -284,7 +297,7 @@ func (t *memtable) prefetchSlots(tags []uint64) {
 func (t *memtable) prefetchEntry(tag uint64) bool {
 	location := t.findTag(tag)
 	if location != 0 {
-		cpucache.PrefetchElements(t.chunks.getEntry(location), prefetchedEntryBytes)
+		t.chunks.prefetch(location)
 	}
 	return location != 0
 }

@@ -9,8 +9,6 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-
-	"github.com/lirawell/stillpoint/internal/base/cpucache"
 )
 
 const (
@@ -66,24 +64,11 @@ func (a arena) compareItems(first, second orderItem) int {
 	return cmp.Compare(second.location, first.location)
 }
 
-// sortItems loads the entries that share an abbreviation together, before it compares their keys.
-func (a arena) sortItems(items []orderItem) {
-	slices.SortFunc(items, func(first, second orderItem) int { return cmp.Compare(first.abbreviation, second.abbreviation) })
-	for start, end := 0, 0; start < len(items); start = end {
-		for ; end < len(items) && items[end].abbreviation == items[start].abbreviation; end++ {
-			a.prefetchAhead(items[end:])
-		}
-		if end-start > 1 {
-			slices.SortFunc(items[start:end], a.compareItems)
-		}
-	}
-}
-
 // prefetchAhead starts to load an entry that a pass over items will soon reach.
 func (a arena) prefetchAhead(items []orderItem) {
 	const distance = 8
 	if len(items) > distance {
-		cpucache.PrefetchElements(a.getEntry(items[distance].location), prefetchedEntryBytes)
+		a.prefetch(items[distance].location)
 	}
 }
 
@@ -108,12 +93,8 @@ func (o *memtableOrder) extend(view memtableView) ([][]orderItem, arena) {
 		return o.runs, o.chunks
 	}
 	o.chunks = view.chunks
-	var run []orderItem
-	for o.end < view.end {
-		o.end = o.chunks.findNext(o.end)
-		run = append(run, orderItem{abbreviateKey(o.chunks.getEntry(o.end).getKey()), o.end})
-	}
-	o.chunks.sortItems(run)
+	run := o.chunks.sortEntries(o.end, view.end, 0)
+	o.end = view.end
 	o.itemCount.Add(int64(len(run)))
 	runs := o.runs
 	for ; len(runs) > 0 && len(runs[len(runs)-1]) < runSizeRatio*len(run); runs = runs[:len(runs)-1] {

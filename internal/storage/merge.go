@@ -26,7 +26,7 @@ func (h *minHeap[Item]) insert(item Item) {
 	heap.Fix(h, len(*h)-1)
 }
 
-// recordCursor yields records in ascending key order. It starts before the first one.
+// recordCursor yields records in ascending key order, and those of one key newest first. It starts before the first one.
 type recordCursor interface {
 	Advance() (hasKey bool, err error)
 	GetKey() []byte

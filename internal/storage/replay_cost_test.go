@@ -27,10 +27,11 @@ func TestReplayEstimateCountsStoredReadsInsteadOfTheirDuration(t *testing.T) {
 		}
 	}
 	requireNoError(t, writeRange(group, 0, keyCount, nil))
-	requireEstimate("memtable", 0, false)
 	requireNoError(t, engine.Flush())
 	requireEstimate("sstable", keyCount, true)
 	requireEstimate("row cache", keyCount, false)
+	requireNoError(t, writeRange(group, 0, keyCount, nil))
+	requireEstimate("memtable", 0, false)
 }
 
 func TestFlushOfOneGroupDoesNotHideTheReplayCostOfOthers(t *testing.T) {

@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -13,11 +13,11 @@ const (
 	maxCachedRowBytes = 8 << 10
 	// minRowCacheDivisor leaves a part of the budget for hot rows and for Prefetch, whatever pins retain.
 	minRowCacheDivisor = 8
-	// refreshStepCount bounds the slots that refreshCachedRows visits while it holds a group's mutex.
-	refreshStepCount = 256
+	// anyCacheVersion is passed by a holder of ingestMutex, whose rows cannot be outdated.
+	anyCacheVersion = math.MaxUint64
 )
 
-// rowCache bounds the groups' memtables of rows that were read from Pebble. A hit costs a hash lookup
+// rowCache bounds the groups' memtables of rows that were read, from Pebble or before their flush. A hit costs a hash lookup
 // instead of a search in each level, and a hot key occupies its own size instead of a block. A
 // group's memtable is discarded as a whole when it is the oldest.
 type rowCache struct {
@@ -34,12 +34,16 @@ type rowCache struct {
 
 // cacheRow records the result of a Pebble read that was made at cacheVersion.
 func (g *Group) cacheRow(cacheVersion, tag uint64, key, value []byte, result pebbleutil.LookupResult) {
-	if len(key)+len(value) > maxCachedRowBytes || result == pebbleutil.LookupExcluded {
-		return
+	if len(key)+len(value) <= maxCachedRowBytes && result != pebbleutil.LookupExcluded {
+		g.updateCachedRows(cacheVersion, func(rows *memtable) { rows.put(tag, key, value, result != pebbleutil.LookupFound, 0) })
 	}
+}
+
+// updateCachedRows calls update under the group's mutex, unless cacheVersion is outdated.
+func (g *Group) updateCachedRows(cacheVersion uint64, update func(rows *memtable)) {
 	cache := &g.engine.rows
 	g.mutex.Lock()
-	if cacheVersion != g.cacheVersion {
+	if cacheVersion != g.cacheVersion && cacheVersion != anyCacheVersion {
 		g.mutex.Unlock()
 		return
 	}
@@ -47,7 +51,7 @@ func (g *Group) cacheRow(cacheVersion, tag uint64, key, value []byte, result peb
 		g.cachedRows = &memtable{}
 	}
 	previousBytes, wasQueued := g.cachedRows.byteCount, g.isQueuedForEviction
-	g.cachedRows.put(tag, key, value, result != pebbleutil.LookupFound, 0)
+	update(g.cachedRows)
 	usedBytes := cache.usedBytes.Add(g.cachedRows.byteCount - previousBytes)
 	g.isQueuedForEviction = true
 	g.mutex.Unlock()
@@ -57,6 +61,9 @@ func (g *Group) cacheRow(cacheVersion, tag uint64, key, value []byte, result peb
 		cache.evict(nil)
 	}
 }
+
+// hasRoom reports whether the cache can take rows that no read has asked for without evicting others.
+func (c *rowCache) hasRoom() bool { return c.usedBytes.Load() < c.getLimitBytes()/8*7 }
 
 func (c *rowCache) addRetainedBytes(byteCount int64) {
 	c.retainedBytes.Add(byteCount)
@@ -86,37 +93,11 @@ func (c *rowCache) evict(added *Group) {
 
 func (g *Group) discardCachedRowsLocked() {
 	g.engine.rows.usedBytes.Add(-g.cachedRows.retire(nil))
-	g.cachedRows = nil
+	g.cachedRows, g.deletedRowCount = nil, 0
 }
 
 // invalidateCachedRowsLocked records that unknown keys of the group have changed in Pebble.
 func (g *Group) invalidateCachedRowsLocked() {
 	g.cacheVersion++
 	g.discardCachedRowsLocked()
-}
-
-// refreshCachedRows gives the cached rows the values that they will have once frozen is flushed. No reader
-// sees that early: frozen hides these rows from the views that follow the freeze, and the others skip the cache.
-func (g *Group) refreshCachedRows(frozen memtableView) {
-	for slots := range slices.Chunk(frozen.memtable.slots, refreshStepCount) {
-		g.mutex.Lock()
-		rows := g.cachedRows
-		if rows == nil {
-			g.mutex.Unlock()
-			return
-		}
-		previousBytes := rows.byteCount
-		for _, slot := range slots {
-			if slot == 0 {
-				continue
-			}
-			if version := frozen.chunks.getEntry(address(slot & addressMask)); rows.find(slot>>addressBits, version.getKey(), latestAddress) != nil {
-				rows.put(slot>>addressBits, version.getKey(), version.getValue(), version.isTombstone(), 0)
-			}
-		}
-		if g.engine.rows.usedBytes.Add(rows.byteCount-previousBytes) > g.engine.rows.budgetBytes {
-			g.discardCachedRowsLocked()
-		}
-		g.mutex.Unlock()
-	}
 }

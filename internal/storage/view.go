@@ -98,17 +98,19 @@ func (v *view) Get(key []byte) ([]byte, bool, error) {
 	if version == nil {
 		version = v.frozen.memtable.find(tag, key, v.frozen.end)
 	}
+	isImmutable := version != nil
 	if version == nil && v.cacheVersion == g.cacheVersion {
-		if cached := g.cachedRows.find(tag, key, latestAddress); cached != nil {
-			defer g.mutex.Unlock()
-			return cached.copyValue()
-		}
+		version = g.cachedRows.find(tag, key, latestAddress)
+	}
+	if version != nil && (!isImmutable || len(version.getValue()) <= maxPackedValueBytes) {
+		defer g.mutex.Unlock()
+		return version.copyValue(&g.spareValueBytes)
 	}
 	g.mutex.Unlock()
 	if version != nil {
 		// A reader waits before it copies, so that it holds no copy meanwhile. Reads from disk wait in their reservation.
 		memory.WaitForCollection(int64(len(version.getValue())))
-		return version.copyValue() // The view keeps it immutable.
+		return bytes.Clone(version.getValue()), true, nil
 	}
 	value, result, err := v.snapshot.getRecord(v.space, key)
 	if err == nil && v.isTransient { // The reads of a pin are not repeated.
@@ -117,7 +119,19 @@ func (v *view) Get(key []byte) ([]byte, bool, error) {
 	return value, result == pebbleutil.LookupFound, err
 }
 
-// copyValue returns the results of Get for the entry.
-func (e entry) copyValue() ([]byte, bool, error) {
-	return bytes.Clone(e.getValue()), !e.isTombstone(), nil
+// The copies of values of up to maxPackedValueBytes share buffers of packedBufferBytes, which are never reused.
+const maxPackedValueBytes, packedBufferBytes = 64, 512
+
+// copyValue returns the results of Get for the entry. spare is the unused end of the caller's current buffer.
+func (e entry) copyValue(spare *[]byte) ([]byte, bool, error) {
+	value := e.getValue()
+	if len(value) == 0 || len(value) > maxPackedValueBytes {
+		return bytes.Clone(value), !e.isTombstone(), nil
+	}
+	if len(*spare) < len(value) {
+		*spare = make([]byte, packedBufferBytes)
+	}
+	copied := (*spare)[:len(value):len(value)]
+	*spare = (*spare)[copy(copied, value):]
+	return copied, true, nil
 }

@@ -101,8 +101,8 @@ func (c *FileCache) GetPath(info *pebble.SSTableInfo) string {
 // Whatever it cannot answer, errors included, is left to Pebble.
 type FileSet struct {
 	cache *FileCache
-	// runs is ordered from newest to oldest. The files of a run are disjoint and in ascending order.
-	runs       [][]*sstableFile
+	// partitions is indexed by the results of decodePartition.
+	partitions map[uint32]*filePartition
 	byNumber   map[uint64]*sstableFile
 	references syncutil.ReferenceCount
 }
@@ -114,14 +114,13 @@ func (c *FileCache) ListFiles(database *pebble.DB, previous *FileSet) *FileSet {
 	if err != nil {
 		return nil
 	}
-	set := &FileSet{cache: c, byNumber: map[uint64]*sstableFile{}}
+	set := &FileSet{cache: c, partitions: map[uint32]*filePartition{}, byNumber: map[uint64]*sstableFile{}}
 	set.references.Acquire()
 	c.setCount.Add(1)
 	for level, infos := range levels {
 		if level == 0 {
 			slices.Reverse(infos) // Pebble lists level 0 from oldest to newest.
 		}
-		var run []*sstableFile
 		for _, info := range infos {
 			var file *sstableFile
 			if previous != nil {
@@ -133,45 +132,31 @@ func (c *FileCache) ListFiles(database *pebble.DB, previous *FileSet) *FileSet {
 			file.level.Store(int32(level))
 			file.references.Acquire()
 			set.byNumber[uint64(info.FileNum)] = file
-			if level == 0 {
-				set.addBelowOverlaps(file)
-			} else {
-				run = append(run, file)
-			}
+			set.addToPartitions(file)
 		}
-		if len(run) > 0 {
-			set.runs = append(set.runs, run)
-		}
+	}
+	for _, partition := range set.partitions {
+		partition.collectIDFilters()
 	}
 	return set
 }
 
-// addBelowOverlaps adds file to the first run after all those that overlap it.
-func (s *FileSet) addBelowOverlaps(file *sstableFile) {
-	runIndex := len(s.runs)
-	for ; runIndex > 0; runIndex-- {
-		run := s.runs[runIndex-1]
-		index := findFile(run, file.info.Smallest.UserKey)
-		if index < len(run) && bytes.Compare(run[index].info.Smallest.UserKey, file.info.Largest.UserKey) <= 0 {
-			break
+// addToPartitions adds a file that is older than all the files that it overlaps.
+func (s *FileSet) addToPartitions(file *sstableFile) {
+	first, last := decodePartition(file.info.Smallest.UserKey), decodePartition(file.info.Largest.UserKey)
+	for offset := range last - first + 1 {
+		if s.partitions[first+offset] == nil {
+			s.partitions[first+offset] = &filePartition{}
 		}
+		s.partitions[first+offset].addBelowOverlaps(file)
 	}
-	if runIndex == len(s.runs) {
-		s.runs = append(s.runs, nil)
-	}
-	s.runs[runIndex] = slices.Insert(s.runs[runIndex], findFile(s.runs[runIndex], file.info.Smallest.UserKey), file)
 }
 
-// findFile returns the index of the first file of run that does not end before key.
-func findFile(run []*sstableFile, key []byte) int {
-	index, _ := slices.BinarySearchFunc(run, key, func(file *sstableFile, key []byte) int {
-		order := bytes.Compare(file.info.Largest.UserKey, key)
-		if order == 0 && file.info.Largest.IsExclusiveSentinel() {
-			return -1 // A range tombstone ends at key, which the next file may have.
-		}
-		return order
-	})
-	return index
+func (s *FileSet) findPartition(key []byte) *filePartition {
+	if partition := s.partitions[decodePartition(key)]; partition != nil {
+		return partition
+	}
+	return &emptyPartition
 }
 
 // Get looks up key. The value is a copy. A set that is nil or released returns LookupUnknown.
@@ -181,7 +166,7 @@ func (s *FileSet) Get(key []byte) ([]byte, LookupResult) {
 	}
 	defer s.Release()
 	absence := LookupExcluded
-	for _, run := range s.runs {
+	for _, run := range s.findPartition(key).runs {
 		index := findFile(run, key)
 		if index == len(run) || bytes.Compare(run[index].info.Smallest.UserKey, key) > 0 {
 			continue

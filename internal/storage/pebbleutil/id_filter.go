@@ -50,20 +50,32 @@ func (f idFilter) mayContain(hash uint64) bool {
 	return conjunction != 0
 }
 
-// visitIDFilters calls visit with the filter of each file that overlaps [first, last], which are keys of
+func (f *sstableFile) getIDFilter() (filter idFilter, isLoaded bool) {
+	if part := f.filters[classID].part.Load(); part != nil {
+		return part.data, part.isIDFilter
+	}
+	return nil, false
+}
+
+// visitIDFilters calls visit with the filter of each file that may overlap [first, last], which are keys of
 // one id. It returns false if visit does, or if a filter is not in memory. It needs no reference to s.
 func (s *FileSet) visitIDFilters(first, last []byte, visit func(filter idFilter, hash uint64) bool) bool {
 	if s == nil {
 		return false
 	}
 	id, _ := s.cache.policy.ParseID(first)
-	hash := xxhash.Sum64(id)
-	for _, run := range s.runs {
+	hash, partition := xxhash.Sum64(id), s.findPartition(first)
+	for _, filter := range partition.idFilters {
+		if !visit(filter, hash) {
+			return false
+		}
+	}
+	for _, run := range partition.searchedRuns {
 		for _, file := range run[findFile(run, first):] {
 			if bytes.Compare(file.info.Smallest.UserKey, last) > 0 {
 				break
 			}
-			if part := file.filters[classID].part.Load(); part == nil || !part.isIDFilter || !visit(part.data, hash) {
+			if filter, isLoaded := file.getIDFilter(); !isLoaded || !visit(filter, hash) {
 				return false
 			}
 		}

@@ -12,13 +12,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-// The node runs on a small tmpfs in a mount namespace of its own, which needs the program unshare.
 func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T) {
 	t.Parallel()
-	const diskMebibytes, valueCount = 128, 192
+	const valueCount = 192
 	source, ctx := startCluster(t, 1, 10), clustertest.NewContext(t)
 	client, random, value := source.NewClient(), rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
 	source.writeKeys(snapshotValue)
@@ -32,11 +32,7 @@ func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T)
 
 	cluster := startCluster(t, 1, 10)
 	node := cluster.Nodes()[0]
-	cluster.Must(node.Terminate())
-	cluster.Must(os.Rename(node.DataDirectory, node.DataDirectory+".initial"))
-	script := fmt.Sprintf(`mkdir "$0" && mount -t tmpfs -o size=%dm tmpfs "$0" && cp -a "$0.initial/." "$0" && exec "$@"`, diskMebibytes)
-	node.Command = slices.Concat([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, node.DataDirectory}, node.Command)
-	cluster.Must(node.Start())
+	cluster.moveToSmallDisk(node)
 	cluster.writeKeys(liveValue)
 
 	cluster.expectRefusal("lacks disk space", largeID, "--repository", source.Repository, "--replace", "--dry-run")
@@ -56,4 +52,27 @@ func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T)
 	})
 	cluster.mustRestore(smallID, "--repository", source.Repository, "--replace")
 	cluster.expectKeys(snapshotValue)
+}
+
+func TestRestorePlacesFewerShardsOnASmallDisk(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 1, 10)
+	source.writeLargeValues(150)
+	id := source.MustCreateSnapshot().ID
+	source.Kill()
+	cluster := startCluster(t, 4, 10)
+	cluster.moveToSmallDisk(cluster.Nodes()[3])
+	cluster.MustBecomeHealthy()
+	if operation := cluster.mustRestore(id, "--repository", source.Repository); operation.NodeCount != 4 {
+		t.Errorf("node count = %d, expected 4", operation.NodeCount)
+	}
+}
+
+// moveToSmallDisk restarts node on a tmpfs of 128 MiB in a mount namespace of its own, which needs the program unshare.
+func (c testCluster) moveToSmallDisk(node *devcluster.Node) {
+	c.Must(node.Terminate())
+	c.Must(os.Rename(node.DataDirectory, node.DataDirectory+".initial"))
+	const script = `mkdir "$0" && mount -t tmpfs -o size=128m tmpfs "$0" && cp -a "$0.initial/." "$0" && exec "$@"`
+	node.Command = slices.Concat([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, node.DataDirectory}, node.Command)
+	c.Must(node.Start())
 }

@@ -92,7 +92,7 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
-		err = s.takeValues(local, term, request, batch, budget, true)
+		err = takeValues(local, term, request, batch, budget, true)
 	}
 	if errors.Is(err, errKeyIsDue) {
 		if batch.expiryErr == nil {
@@ -100,7 +100,7 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 			batch.expiryErr = s.expireKeys(local, &batch.source, request.submitTime)
 		}
 		if err = batch.expiryErr; err == nil {
-			err = s.takeValues(local, term, request, batch, budget, false)
+			err = takeValues(local, term, request, batch, budget, false)
 		}
 	}
 	if err != nil {
@@ -117,27 +117,48 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 	return true
 }
 
-func (s *Service) takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {
-	source, selection := &batch.source, Selection{Operations: request.Operations, Term: term}
-	resolver := intentResolver{local: local}
-	defer resolver.close()
-	return local.View(&source.view, &selection, func(view *View) error {
-		*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: budget}
-		if len(view.Undecided) > 0 && !source.hasOneReply(request.Operations) {
-			s.flushSubmission(batch)
-			if err := resolver.resolveIntents(view, &selection); err != nil {
-				return err
-			}
+func takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {
+	read := &batch.read
+	*read = plainRead{
+		batch: batch, request: request, budget: budget, mayExpire: mayExpire, boundReadView: read.boundReadView,
+		selection: Selection{Operations: request.Operations, Term: term}, resolver: intentResolver{local: local},
+	}
+	if read.boundReadView == nil {
+		read.boundReadView = read.readView
+	}
+	defer read.resolver.close()
+	return local.View(&batch.source.view, &read.selection, read.boundReadView)
+}
+
+// plainRead is one call of takeValues. A closure would take an allocation for each read.
+type plainRead struct {
+	batch     *submission
+	request   *Request
+	selection Selection
+	resolver  intentResolver
+	budget    replyBudget
+	mayExpire bool
+	// boundReadView is the method readView.
+	boundReadView func(*View) error
+}
+
+func (r *plainRead) readView(view *View) error {
+	source, local, request := &r.batch.source, r.resolver.local, r.request
+	*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: r.budget}
+	if len(view.Undecided) > 0 && !source.hasOneReply(request.Operations) {
+		local.service.flushSubmission(r.batch)
+		if err := r.resolver.resolveIntents(view, &r.selection); err != nil {
+			return err
 		}
-		request.Replies = request.Replies[:0]
-		for index := range request.Operations {
-			request.Replies = append(request.Replies, executeRead(source, &request.Operations[index], &source.budget))
-		}
-		if mayExpire && source.hasDueKey() && !s.hasHeldSince(request.submitTime) {
-			return errKeyIsDue
-		}
-		return source.err
-	})
+	}
+	request.Replies = request.Replies[:0]
+	for index := range request.Operations {
+		request.Replies = append(request.Replies, executeRead(source, &request.Operations[index], &source.budget))
+	}
+	if r.mayExpire && source.hasDueKey() && !local.service.hasHeldSince(request.submitTime) {
+		return errKeyIsDue
+	}
+	return source.err
 }
 
 // viewRange calls read with the state of local as clients see it, for the range of selection. The

@@ -52,6 +52,7 @@ type submission struct {
 	proposals     []*multiraft.Proposal
 	confirmations []*multiraft.Confirmation
 	source        viewSource
+	read          plainRead
 	prefetch      storage.Prefetch
 	// expiryErr keeps the later reads of due keys from repeating a proposal that has failed.
 	expiryErr error
@@ -93,6 +94,7 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 	}
 	s.flushSubmission(batch)
 	batch.source, batch.expiryErr = viewSource{keyBuffer: batch.source.keyBuffer}, nil
+	batch.read = plainRead{boundReadView: batch.read.boundReadView}
 	submissionPool.Put(batch)
 	return count, readBytes
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -65,46 +66,82 @@ type patch struct {
 
 // View calls read with the latest state of the selected keys. It reuses view.
 func (r *Replica) View(view *View, selection *Selection, read func(*View) error) error {
+	opener := viewOpenerPool.Get().(*viewOpener)
+	defer opener.recycle()
+	opener.replica, opener.view, opener.selection, opener.read = r, view, *selection, read
 	for {
-		unlinkedCount, index := r.votes.unlinkedCount.Load(), uint64(0)
-		hasIntents := r.votes.grantedCount.Load() != unlinkedCount || selection.session != nil
-		if hasIntents {
-			index = r.GetAppliedIndex()
-		}
-		clock := r.values.cutClock.Load()
-		reportsExpiries := !selection.IsListing && clock.beginView()
-		err := r.store.View(func(reader storage.Reader) error {
-			*view = View{Reader: reader, startSlot: r.startSlot, earliestExpiry: noExpiry}
-			isConsistent := r.votes.grantedCount.Load() == unlinkedCount
-			if hasIntents {
-				isConsistent = r.captureIntents(view, selection, index)
-			}
-			if !isConsistent || r.values.cutClock.Load() != clock {
-				return errOutdatedView
-			}
-			if err := view.addGuardsOfOverdueKeys(); err != nil {
-				return err
-			}
-			if reportsExpiries {
-				header, err := record.ReadHeader(reader, r.startSlot)
-				if err != nil {
-					return err
-				}
-				view.clockMillis = header.ClockMillis
-				view.cutClock = clock
-			}
-			return read(view)
-		})
-		if reportsExpiries {
-			if err == nil {
-				clock.noteLiveExpiry(view.earliestExpiry)
-			}
-			clock.views.RUnlock()
-		}
-		if !errors.Is(err, errOutdatedView) {
+		if err := opener.openView(); !errors.Is(err, errOutdatedView) {
 			return err
 		}
 	}
+}
+
+// viewOpener is one call of Replica.View. A closure would take an allocation for each read.
+type viewOpener struct {
+	replica   *Replica
+	view      *View
+	selection Selection
+	read      func(*View) error
+	// boundReadState is the method readState.
+	boundReadState func(storage.Reader) error
+
+	// These describe the replica just before its state was opened.
+	unlinkedCount, index        uint64
+	clock                       *cutClock
+	hasIntents, reportsExpiries bool
+}
+
+var viewOpenerPool = sync.Pool{New: func() any {
+	opener := new(viewOpener)
+	opener.boundReadState = opener.readState
+	return opener
+}}
+
+func (o *viewOpener) recycle() {
+	*o = viewOpener{boundReadState: o.boundReadState}
+	viewOpenerPool.Put(o)
+}
+
+func (o *viewOpener) openView() error {
+	r := o.replica
+	o.unlinkedCount = r.votes.unlinkedCount.Load()
+	o.hasIntents = r.votes.grantedCount.Load() != o.unlinkedCount || o.selection.session != nil
+	if o.hasIntents {
+		o.index = r.GetAppliedIndex()
+	}
+	o.clock = r.values.cutClock.Load()
+	o.reportsExpiries = !o.selection.IsListing && o.clock.beginView()
+	err := r.store.View(o.boundReadState)
+	if o.reportsExpiries {
+		if err == nil {
+			o.clock.noteLiveExpiry(o.view.earliestExpiry)
+		}
+		o.clock.views.RUnlock()
+	}
+	return err
+}
+
+func (o *viewOpener) readState(reader storage.Reader) error {
+	r, view := o.replica, o.view
+	*view = View{Reader: reader, startSlot: r.startSlot, earliestExpiry: noExpiry}
+	isConsistent := r.votes.grantedCount.Load() == o.unlinkedCount
+	if o.hasIntents {
+		isConsistent = r.captureIntents(view, &o.selection, o.index)
+	}
+	if !isConsistent || r.values.cutClock.Load() != o.clock {
+		return errOutdatedView
+	}
+	if err := view.addGuardsOfOverdueKeys(); err != nil {
+		return err
+	}
+	if o.reportsExpiries {
+		header, err := record.ReadHeader(reader, r.startSlot)
+		if err != nil {
+			return err
+		}
+		view.clockMillis, view.cutClock = header.ClockMillis, o.clock
+	}
+	return o.read(view)
 }
 
 // captureIntents adds the intents of the state at index to view. It fails unless that is still the

@@ -33,6 +33,8 @@ type coordinator struct {
 	runnable []*Transaction
 	// unconfirmed has the jobs whose reply waits for a quorum check.
 	unconfirmed map[*Transaction]struct{}
+	// queueReply takes the replies to the requests of a Service.
+	queueReply func(*Request, kv.Reply, error)
 
 	contended     contentionTable
 	nextPruneTime time.Duration
@@ -56,7 +58,7 @@ func newCoordinator(n *network) *coordinator {
 }
 
 func (c *coordinator) addTransaction(job *Transaction) {
-	cpucache.PrefetchElements(job.parts[0].operations[:cap(job.parts[0].operations)], typicalMessageBytes)
+	cpucache.PrefetchElements(job.parts[0].operations[:cap(job.parts[0].operations)], smallTransactionBytes)
 	cpucache.PrefetchElements(job.id, 1)
 	linkPredecessors(job)
 	job.arrivalTime = c.GetElapsed()

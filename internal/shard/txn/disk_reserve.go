@@ -2,11 +2,9 @@ package txn
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
-	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // maxReserveBytes bounds the commands of deleting transactions that a shard logs while a disk is nearly
@@ -41,8 +39,4 @@ func (r diskReserves) noteResult(group base.GroupID, err error) {
 	} else if errors.Is(err, multiraft.ErrDiskFull) {
 		r[group] = diskReserve{usedBytes: r[group].usedBytes, isDiskFull: true}
 	}
-}
-
-func (t *Transaction) needsDiskSpace() bool {
-	return slices.ContainsFunc(t.parts, func(next part) bool { return kv.NeedsDiskSpace(next.operations) })
 }

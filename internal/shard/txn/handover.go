@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -9,19 +8,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-const (
-	// localChunkBytes is the size of an allocation that consecutive local packets share.
-	localChunkBytes = 16 << 10
-	// maxRetainedActionBytes bounds a reused buffer of encoded actions.
-	maxRetainedActionBytes = 256 << 10
-	// typicalMessageBytes is the free capacity below which a local packet moves to a new allocation.
-	typicalMessageBytes = 256
-)
+// maxRetainedActionBytes and maxRetainedMessageCount bound the buffers of a handover that are reused.
+const maxRetainedActionBytes, maxRetainedMessageCount = 256 << 10, 4 << 10
 
 // handover is what one role passes to the other role of its node at a flush. Unlike packets, handovers
 // arrive in order and exactly once.
 type handover struct {
-	packet []byte
+	// messages are not encoded, so the bytes that they refer to must not change. payloadBytes counts most of those.
+	messages     []message
+	payloadBytes int
 	// actions and leaderHints come from the coordinator, and results from the participant.
 	actions        []homeAction
 	encodedActions []byte
@@ -64,11 +59,16 @@ func (h *handover) addAction(group base.GroupID, action *kv.Action, isStarting b
 // addFirstAction is addAction for the ActionExecute or ActionStage of job.
 func (h *handover) addFirstAction(job *Transaction, action *kv.Action) {
 	h.addAction(job.group, action, true, 0)
-	h.actions[len(h.actions)-1].needsDiskSpace = job.needsDiskSpace()
+	h.actions[len(h.actions)-1].needsDiskSpace = job.needsDiskSpace
 }
 
 func (h *handover) expediteActions(group base.GroupID) {
 	h.actions = append(h.actions, homeAction{group: group})
+}
+
+func (h *handover) addMessage(sent *message) {
+	h.messages = append(h.messages, *sent)
+	h.payloadBytes += len(sent.operations) + len(sent.writeSet) + len(sent.result.Payload)
 }
 
 func (h *handover) addResult(result homeResult) {
@@ -76,41 +76,23 @@ func (h *handover) addResult(result homeResult) {
 }
 
 func (h *handover) isEmpty() bool {
-	return len(h.packet)+len(h.actions)+len(h.leaderHints)+len(h.results) == 0
+	return len(h.messages)+len(h.actions)+len(h.leaderHints)+len(h.results) == 0
 }
 
 // takeContents empties h, and returns what it had. The receiver may recycle the result.
 func (h *handover) takeContents() *handover {
 	taken, _ := handoverPool.Get().(*handover)
 	*taken, *h = *h, *taken
-	h.packet = taken.packet
-	taken.packet = takeLocalPacket(&h.packet)
 	return taken
 }
 
-// recycle reuses the buffers of h, except its packet, to which the receiver may still refer.
+// recycle reuses the buffers of h.
 func (h *handover) recycle() {
 	clear(h.results)
-	*h = handover{actions: h.actions[:0], encodedActions: resetBuffer(h.encodedActions, maxRetainedActionBytes), results: h.results[:0]}
+	clear(h.messages)
+	*h = handover{
+		messages: resetBuffer(h.messages, maxRetainedMessageCount), encodedActions: resetBuffer(h.encodedActions, maxRetainedActionBytes),
+		actions: h.actions[:0], results: h.results[:0],
+	}
 	handoverPool.Put(h)
-}
-
-// appendLocalMessage appends sent to a packet that stays on this node.
-func appendLocalMessage(packet []byte, sent *message) []byte {
-	if cap(packet)-len(packet) < typicalMessageBytes {
-		packet = slices.Grow(packet, max(len(packet), localChunkBytes))
-	}
-	if len(packet) == 0 {
-		packet = append(packet, packetVersion)
-	}
-	return appendMessage(packet, sent)
-}
-
-// takeLocalPacket transfers the ownership of the packet's bytes. The next packet follows them in memory.
-func takeLocalPacket(packet *[]byte) (taken []byte) {
-	taken, *packet = *packet, nil
-	if cap(taken) <= 4*localChunkBytes {
-		*packet = taken[len(taken):]
-	}
-	return slices.Clip(taken)
 }

@@ -198,7 +198,15 @@ func (c *coordinator) answer(job *Transaction, reply kv.Reply, err error) {
 		err = multiraft.ErrUnknown // The failure is proposed, and may still become final for the id.
 	}
 	if skipsRecord || !c.answerFromRecord(job, err) {
+		c.deliverReply(job, reply, err)
+	}
+}
+
+func (c *coordinator) deliverReply(job *Transaction, reply kv.Reply, err error) {
+	if job.request == nil {
 		job.Done(reply, err)
+	} else {
+		c.queueReply(job.request, reply, err)
 	}
 }
 
@@ -218,9 +226,9 @@ func (c *coordinator) answerFromRecord(job *Transaction, refusal error) bool {
 	c.ConfirmLeadership(job.group, term, func(err error) {
 		delete(c.unconfirmed, job)
 		if err != nil {
-			job.Done(kv.Reply{}, refusal)
+			c.deliverReply(job, kv.Reply{}, refusal)
 		} else {
-			job.Done(formatRecordedReply(&recorded, job.digest), nil)
+			c.deliverReply(job, formatRecordedReply(&recorded, job.digest), nil)
 		}
 	})
 	return true

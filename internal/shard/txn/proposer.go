@@ -58,6 +58,9 @@ type proposalQueue struct {
 	last     *batch
 	deadline time.Duration
 	isDue    bool
+	// timeLagMillis is the result of GetMaxTimeLagMillis for the input that starts before timeLagExpiryTime.
+	timeLagMillis     int64
+	timeLagExpiryTime time.Duration
 }
 
 // proposer proposes the actions of the coordinator and the participant.
@@ -75,7 +78,7 @@ type proposer struct {
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.
 func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed request, isStarting bool, delay time.Duration) {
 	queue, target := p.openBatch(group, isStarting, isStarting && kv.NeedsDiskSpace(action.Operations), delay)
-	if extensionMillis := p.getTTLExtension(group, isStarting); extensionMillis > 0 {
+	if extensionMillis := p.getTTLExtension(queue, isStarting); extensionMillis > 0 {
 		target.appendEncodedAction(kv.AppendAction(nil, action), extensionMillis)
 	} else {
 		target.command = kv.AppendAction(target.command, action)
@@ -90,7 +93,7 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 // addEncodedAction is addAction for the coordinator. command has only that action.
 func (p *proposer) addEncodedAction(action *homeAction, command []byte) {
 	queue, target := p.openBatch(action.group, action.isStarting, action.needsDiskSpace, action.delay)
-	target.appendEncodedAction(command, p.getTTLExtension(action.group, action.isStarting))
+	target.appendEncodedAction(command, p.getTTLExtension(queue, action.isStarting))
 	if action.kind.HasResult() {
 		target.requests = append(target.requests, request{kind: action.kind, key: action.key})
 	}

@@ -125,10 +125,16 @@ func (r *roleRunner) passHandover(passed *handover) {
 
 // countChargedBytes returns 0 for a small handover.
 func (h *handover) countChargedBytes() int64 {
-	if byteCount := len(h.packet) + len(h.encodedActions); byteCount > maxInlineHandoverBytes {
+	if byteCount := h.payloadBytes + len(h.encodedActions); byteCount > maxInlineHandoverBytes {
 		return int64(byteCount)
 	}
 	return 0
+}
+
+// queueReply finishes request after the current batch.
+func (r *roleRunner) queueReply(request *Request, reply kv.Reply, err error) {
+	cpucache.PrefetchObject(request)
+	r.answered = append(r.answered, answeredRequest{request, reply, err})
 }
 
 // deliverReplies finishes the answered requests, if necessary on a goroutine that Service.Close waits for.

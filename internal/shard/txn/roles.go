@@ -46,20 +46,22 @@ func (r *coordinatorRole) receivePacket(from base.NodeID, packet []byte) error {
 	r.network.updateTime()
 	delete(r.network.suspects, from)
 	prefetch := func(received *message) { r.coordinator.jobs.prefetchJob(received.key) }
-	return r.window.decodePacket(packet, prefetch, func(received *message) {
-		switch received.kind {
-		case messageVote:
-			r.coordinator.handleVote(from, received)
-		case messageAcknowledge:
-			r.coordinator.handleAcknowledgement(from, received)
-		case messageInquire:
-			r.coordinator.handleInquiry(received)
-		case messageQueryResult:
-			r.coordinator.handleQueryResult(from, received)
-		case messageReadResult:
-			r.reader.handleResult(from, received)
-		}
-	})
+	return r.window.decodePacket(packet, prefetch, func(received *message) { r.handleMessage(from, received) })
+}
+
+func (r *coordinatorRole) handleMessage(from base.NodeID, received *message) {
+	switch received.kind {
+	case messageVote:
+		r.coordinator.handleVote(from, received)
+	case messageAcknowledge:
+		r.coordinator.handleAcknowledgement(from, received)
+	case messageInquire:
+		r.coordinator.handleInquiry(received)
+	case messageQueryResult:
+		r.coordinator.handleQueryResult(from, received)
+	case messageReadResult:
+		r.reader.handleResult(from, received)
+	}
 }
 
 func (r *coordinatorRole) receiveHandover(received *handover) {
@@ -72,7 +74,14 @@ func (r *coordinatorRole) receiveHandover(received *handover) {
 			r.coordinator.handleResult(&results[index])
 		}
 	}
-	receiveLocalPacket(r, r.network.node, received.packet)
+	for messages := range slices.Chunk(received.messages, len(r.window)) {
+		for index := range messages {
+			r.coordinator.jobs.prefetchJob(messages[index].key)
+		}
+		for index := range messages {
+			r.handleMessage(r.network.node, &messages[index])
+		}
+	}
 	received.recycle()
 }
 
@@ -82,6 +91,7 @@ func (r *coordinatorRole) tick() (isActive bool) {
 
 func (r *coordinatorRole) flush(passHandover func(*handover)) {
 	r.network.updateTime()
+	r.network.receiveOwnMessages(r.handleMessage)
 	r.coordinator.advanceRunnable()
 	r.network.flush(passHandover)
 }
@@ -112,37 +122,39 @@ func newParticipantRole(node base.NodeID, environment Environment, retention tim
 
 func (r *participantRole) receivePacket(from base.NodeID, packet []byte) error {
 	r.network.updateTime()
-	return r.window.decodePacket(packet, func(*message) {}, func(received *message) {
-		if r.network.isRedoPending(received.group) {
-			return
-		}
-		switch received.kind {
-		case messagePrepare, messageWrite:
-			// A shard that refuses clients grants nothing new. The home then withdraws the attempt with messageRefuse.
-			if r.network.checkClientAccess(received.group) == nil {
-				r.participant.handleVoteRequest(from, received)
-			}
-		case messageRefuse:
+	return r.window.decodePacket(packet, func(*message) {}, func(received *message) { r.handleMessage(from, received) })
+}
+
+func (r *participantRole) handleMessage(from base.NodeID, received *message) {
+	if r.network.isRedoPending(received.group) {
+		return
+	}
+	switch received.kind {
+	case messagePrepare, messageWrite:
+		// A shard that refuses clients grants nothing new. The home then withdraws the attempt with messageRefuse.
+		if r.network.checkClientAccess(received.group) == nil {
 			r.participant.handleVoteRequest(from, received)
-		case messageForward:
-			r.participant.forwarder.handleForward(received)
-		case messageLastVote:
-			r.participant.relayVote(received)
-		case messageCommit, messageAbort, messageRelease:
-			r.participant.handleOutcome(from, received)
-		case messageQuery:
-			r.participant.handleQuery(from, received)
-		case messageAnswer:
-			r.network.refundResendToken(from, roleCoordinator)
-			r.prober.handleAnswer(received)
-		case messageRead, messageEndRead:
-			r.readServer.handleRequest(from, received)
-		case messageVoteIndexRequest:
-			r.reclaimer.handleRequest(from, received)
-		case messageVoteIndex:
-			r.reclaimer.handleVoteIndex(received)
 		}
-	})
+	case messageRefuse:
+		r.participant.handleVoteRequest(from, received)
+	case messageForward:
+		r.participant.forwarder.handleForward(received)
+	case messageLastVote:
+		r.participant.relayVote(received)
+	case messageCommit, messageAbort, messageRelease:
+		r.participant.handleOutcome(from, received)
+	case messageQuery:
+		r.participant.handleQuery(from, received)
+	case messageAnswer:
+		r.network.refundResendToken(from, roleCoordinator)
+		r.prober.handleAnswer(received)
+	case messageRead, messageEndRead:
+		r.readServer.handleRequest(from, received)
+	case messageVoteIndexRequest:
+		r.reclaimer.handleRequest(from, received)
+	case messageVoteIndex:
+		r.reclaimer.handleVoteIndex(received)
+	}
 }
 
 // receiveHandover takes the actions first, because a request for a vote may have to follow an ActionExecute.
@@ -157,7 +169,9 @@ func (r *participantRole) receiveHandover(received *handover) {
 		r.proposeHomeAction(action, commands[:action.byteCount])
 		commands = commands[action.byteCount:]
 	}
-	receiveLocalPacket(r, r.network.node, received.packet)
+	for index := range received.messages {
+		r.handleMessage(r.network.node, &received.messages[index])
+	}
 	received.recycle()
 }
 
@@ -185,18 +199,7 @@ func (r *participantRole) tick() (isActive bool) {
 }
 
 func (r *participantRole) flush(passHandover func(*handover)) {
-	for len(r.network.ownPacket) > 0 {
-		receiveLocalPacket(r, r.network.node, takeLocalPacket(&r.network.ownPacket))
-	}
+	r.network.receiveOwnMessages(r.handleMessage)
 	r.proposer.flush()
 	r.network.flush(passHandover)
-}
-
-func receiveLocalPacket(receiver role, node base.NodeID, packet []byte) {
-	if len(packet) == 0 {
-		return
-	}
-	if err := receiver.receivePacket(node, packet); err != nil {
-		panic("decode a packet of this node: " + err.Error())
-	}
 }

@@ -68,8 +68,6 @@ type Request struct {
 	Reply kv.Reply
 	// Err is as in kv.Request.
 	Err error
-
-	service *Service
 }
 
 // Service runs a Core on a node, with its two roles in parallel. It is safe for concurrent use.
@@ -104,6 +102,7 @@ func NewService(config Config) *Service {
 	s.core.SetClientAccessCheck(config.CheckClientAccess)
 	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole
 	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
+	s.core.coordinator.queueReply = coordinating.queueReply
 	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}
 	config.Transport.LimitReceiveMemory(transport.LaneTransaction, config.Memory.GetLimitBytes())
 	config.Transport.Receive(transport.LaneTransaction, s.dispatchPacket)
@@ -124,15 +123,14 @@ func (s *Service) Close() {
 // The result is for the Predecessors of later requests, and is nil for a read-only one. Call Flush after
 // the last request of a batch.
 func (s *Service) Begin(request *Request) (transaction *Transaction) {
-	request.service = s
 	var next input
 	if shardCount := s.config.GetTopology().GetShardCount(); request.IsReadOnly {
 		read := NewRead(request.Group, shardCount, request.Steps)
 		read.Done, next.run = request.finish, func() { s.core.BeginRead(read) }
 	} else {
 		transaction = NewTransaction(request.Group, shardCount, request.ID, request.Steps)
-		transaction.Permit = request.Permit
-		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.queueReply, transaction
+		transaction.Permit, transaction.request = request.Permit, request
+		transaction.Predecessors, next.transaction = slices.Clone(request.Predecessors), transaction
 	}
 	if !s.runners[roleCoordinator].executor.addInput(next, maxInlineBeginCount) {
 		request.finish(kv.Reply{}, multiraft.ErrNotProposed)
@@ -142,12 +140,6 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 
 // Flush starts the requests of the preceding calls of Begin. It may call Done of any request.
 func (s *Service) Flush() { s.runners[roleCoordinator].executor.runIfIdle() }
-
-// queueReply finishes r after the current batch. Only the Core calls it.
-func (r *Request) queueReply(reply kv.Reply, err error) {
-	runner := r.service.runners[roleCoordinator]
-	runner.answered = append(runner.answered, answeredRequest{r, reply, err})
-}
 
 func (r *Request) finish(reply kv.Reply, err error) {
 	switch {

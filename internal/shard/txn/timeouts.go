@@ -253,6 +253,6 @@ func (c *coordinator) abandonJobs() {
 		c.answer(job, kv.Reply{}, multiraft.ErrUnknown)
 	}
 	for job := range c.unconfirmed {
-		job.Done(kv.Reply{}, multiraft.ErrNotProposed)
+		c.deliverReply(job, kv.Reply{}, multiraft.ErrNotProposed)
 	}
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+// smallTransactionBytes covers the id and the operations of a typical transfer.
+const smallTransactionBytes = 288
+
 var idSeed = maphash.MakeSeed()
 
 type phase uint8
@@ -34,8 +37,9 @@ const (
 type Transaction struct {
 	// Predecessors lists the transactions that this one must follow. The Core takes ownership of it.
 	Predecessors []Predecessor
-	// Done is called once, by the Core.
-	Done func(kv.Reply, error)
+	// Done is called once, by the Core. A Service sets request instead, which takes no allocation.
+	Done    func(kv.Reply, error)
+	request *Request
 	// Permit is as in Request.
 	Permit *pace.Permit
 
@@ -54,6 +58,8 @@ type Transaction struct {
 	// isIDChecked means that the log has shown that the id has no final record.
 	isIDChecked              bool
 	hasSeveralContendedParts bool
+	// needsDiskSpace is false if the transaction only guards and deletes.
+	needsDiskSpace bool
 	// needsAllVotes rules out the schedules that stop at the first refusal.
 	needsAllVotes bool
 	// startTime is valid if hasStarted is set. The timeouts count from it.
@@ -179,8 +185,8 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []
 		encoded = kv.AppendTransactionOperation(encoded, &operations[index], index)
 	}
 	slices.SortStableFunc(locations, func(left, right location) int { return cmp.Compare(left.slot, right.slot) })
-	hash, data := sha256.Sum256(encoded), append(make([]byte, 0, len(id)+len(encoded)), id...)
-	t := new(Transaction)
+	t, data := allocateTransaction(len(id) + len(encoded))
+	hash, data := sha256.Sum256(encoded), append(data, id...)
 	t.group, t.id, t.idHash, t.digest = group, data[:len(id):len(id)], maphash.Bytes(idSeed, id), record.Digest(hash[:len(record.Digest{})])
 	t.parts, t.slots, t.key.Slot = t.firstParts[:0], t.firstSlots[:0], base.ComputeSlot(id)
 	partStart := 0
@@ -196,7 +202,21 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []
 		last.operations, last.mayOvertake = data[partStart:], last.mayOvertake || operation.MayOvertake
 		last.hasGuard, last.hasIncrement = last.hasGuard || operation.Code.IsGuard(), last.hasIncrement || operation.Code == kv.CodeIncrement
 	}
+	t.needsDiskSpace = slices.ContainsFunc(t.parts, func(next part) bool { return next.hasIncrement || kv.NeedsDiskSpace(next.operations) })
 	return t
+}
+
+// allocateTransaction also returns an empty buffer for byteCount bytes, within one allocation if that is small.
+func allocateTransaction(byteCount int) (*Transaction, []byte) {
+	type smallTransaction struct {
+		Transaction
+		data [smallTransactionBytes]byte
+	}
+	if byteCount > smallTransactionBytes {
+		return new(Transaction), make([]byte, 0, byteCount)
+	}
+	small := new(smallTransaction)
+	return &small.Transaction, small.data[:0:byteCount]
 }
 
 // findGroup returns the group that owns slot, in the generation of sibling.

@@ -12,11 +12,15 @@ type timeLagSource interface {
 }
 
 // getTTLExtension returns the milliseconds to add to the TTLs of an action. Only a starting action has operations.
-func (p *proposer) getTTLExtension(group base.GroupID, isStarting bool) int64 {
-	if source, isSource := p.Environment.(timeLagSource); isSource && isStarting {
-		return source.GetMaxTimeLagMillis(group)
+func (p *proposer) getTTLExtension(queue *proposalQueue, isStarting bool) int64 {
+	source, isSource := p.Environment.(timeLagSource)
+	if !isSource || !isStarting {
+		return 0
 	}
-	return 0
+	if p.now >= queue.timeLagExpiryTime {
+		queue.timeLagMillis, queue.timeLagExpiryTime = source.GetMaxTimeLagMillis(queue.group), p.now+1
+	}
+	return queue.timeLagMillis
 }
 
 // appendEncodedAction adds the only action of command to b, with extensionMillis added to its TTLs.

@@ -44,9 +44,6 @@ func (m *Monitor) isExplainedByOverload(node base.NodeID) bool {
 	return !isPersistent && m.Observe(current).hasSaturatedSuccessor(current, node)
 }
 
-// IsNetworkOverloaded reports whether this node has recently refused a transaction because the network is congested.
-func (m *Monitor) IsNetworkOverloaded() bool { return m.Node.Transport.IsCoalescingWrites() }
-
 func (m *Monitor) readSlowMarks() (marks slowMarks, err error) {
 	document, isFound, err := m.Get(slowMarksKey)
 	if err == nil && isFound {

@@ -77,7 +77,6 @@ type keyCounts struct {
 // loadSampler estimates the load of the most used keys and of each user. Each interval starts by counting
 // every call and then samples ever fewer, so its cost grows with the logarithm of the load.
 type loadSampler struct {
-	infoState
 	// samplingMask is one less than the inverse of the sampling probability, which is a power of two.
 	samplingMask atomic.Uint64
 	// endNanos is the Unix time at which the current interval ends.

@@ -42,9 +42,9 @@ type keyEstimateCache struct {
 
 func (s *Server) formatKeyspaceSection() string {
 	s.refreshKeyEstimate()
-	s.load.keyEstimate.mutex.Lock()
-	defer s.load.keyEstimate.mutex.Unlock()
-	estimate := s.load.keyEstimate.estimate
+	s.keyEstimate.mutex.Lock()
+	defer s.keyEstimate.mutex.Unlock()
+	estimate := s.keyEstimate.estimate
 	if estimate.KeyCount == 0 {
 		return ""
 	}
@@ -54,10 +54,10 @@ func (s *Server) formatKeyspaceSection() string {
 // refreshKeyEstimate starts an estimate if one is due, and waits for it until keyEstimateTimeout.
 func (s *Server) refreshKeyEstimate() {
 	current, err := s.router.getTopology()
-	if err != nil || s.load.info.EstimateKeys == nil {
+	if err != nil || s.Info.EstimateKeys == nil {
 		return
 	}
-	cache, startTime := &s.load.keyEstimate, time.Now()
+	cache, startTime := &s.keyEstimate, time.Now()
 	cache.mutex.Lock()
 	isDue := !cache.isRunning && !startTime.Before(cache.refreshTime)
 	cache.isRunning = cache.isRunning || isDue
@@ -68,7 +68,7 @@ func (s *Server) refreshKeyEstimate() {
 	wait, endWait := context.WithTimeout(s.ctx, keyEstimateTimeout)
 	s.goroutines.Go(func() {
 		defer endWait()
-		estimate, err := s.load.info.EstimateKeys(s.ctx, current.Generation, keySampleBytes)
+		estimate, err := s.Info.EstimateKeys(s.ctx, current.Generation, keySampleBytes)
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
 		cache.isRunning, cache.refreshTime = false, startTime.Add(keyEstimateReuseFactor*time.Since(startTime))
@@ -92,7 +92,7 @@ func (s *Server) formatMemorySection() string {
 	formatSize := func(name string, byteCount int64) string {
 		return fmt.Sprintf("%s:%d\n%[1]s_human:%.2[3]fM\n", name, byteCount, float64(byteCount)/(1<<20))
 	}
-	return formatSize("used_memory", usedBytes) + formatSize("used_memory_rss", usedBytes) + formatSize("maxmemory", s.load.info.MemoryBytes) +
+	return formatSize("used_memory", usedBytes) + formatSize("used_memory_rss", usedBytes) + formatSize("maxmemory", s.Info.MemoryBytes) +
 		fmt.Sprintf("maxmemory_policy:noeviction\nmem_clients_normal:%d\n", s.Memory.GetUsedBytes())
 }
 

@@ -105,6 +105,7 @@ type Config struct {
 	Limits     Limits
 	// Memory holds the requests and replies of all connections, as memory.go describes.
 	Memory *memory.Account
+	Info   InfoSource
 	Logger *slog.Logger
 }
 
@@ -132,6 +133,7 @@ type Server struct {
 	isEvictionScheduled                atomic.Bool
 	writePause                         atomic.Pointer[cachedWritePause]
 	load                               loadSampler
+	keyEstimate                        keyEstimateCache
 	slowLog                            slowLog
 
 	mutex            sync.Mutex

@@ -25,11 +25,11 @@ func (n *Node) listenForClients() {
 	n.Frontend = frontend.NewServer(frontend.Config{
 		Membership: n.Member, Transport: n.Transport, FileSystem: n.Environment.FileSystem, CoveragePath: n.Directory.GetPath("scan-coverage"),
 		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
-	})
-	n.Frontend.SetInfoSource(frontend.InfoSource{
-		MemoryBytes: n.Config.MemoryBytes,
-		EstimateKeys: func(ctx context.Context, generation base.Generation, sampleBytes int64) (kv.KeyEstimate, error) {
-			return n.Store.EstimateKeys(ctx, generation, sampleBytes)
+		Info: frontend.InfoSource{
+			MemoryBytes: n.Config.MemoryBytes,
+			EstimateKeys: func(ctx context.Context, generation base.Generation, sampleBytes int64) (kv.KeyEstimate, error) {
+				return n.Store.EstimateKeys(ctx, generation, sampleBytes)
+			},
 		},
 	})
 	n.reportClientState()

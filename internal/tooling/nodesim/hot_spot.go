@@ -3,6 +3,7 @@ package nodesim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,13 @@ func createHotSpot(r *round, random *rand.Rand) error {
 	if len(shards) == 0 {
 		return nil
 	}
-	leader, sender := drawElement(random, shards...).Leader, drawElement(random, r.clients...)
+	// A node with a single busy shard has nothing to pass on.
+	ledCounts := map[base.NodeID]int{}
+	for _, shard := range shards {
+		ledCounts[shard.Leader]++
+	}
+	leader := slices.MaxFunc(shards, func(a, b health.ShardStatus) int { return ledCounts[a.Leader] - ledCounts[b.Leader] }).Leader
+	sender := drawElement(random, r.clients...)
 	target := r.site.findMachine(status, leader)
 	if target == nil {
 		return nil

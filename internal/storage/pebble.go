@@ -87,6 +87,8 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Levels[1].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID, BitsPerKey: lowerLevelFilterBits}
 	options.Filters = map[string]pebble.FilterPolicy{pebbleutil.UndividedFilterPolicy.Name(): pebbleutil.UndividedFilterPolicy}
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
+	// A block ends before a record that overflows it, however little it has. Small records then share no block with a large value.
+	options.Levels[0].BlockSizeThreshold = 1
 	options.EnsureDefaults()
 	options.FileCache = pebble.NewFileCache(options.Experimental.FileCacheShards, pebble.FileCacheSize(options.MaxOpenFiles))
 	return options

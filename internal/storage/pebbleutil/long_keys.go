@@ -4,7 +4,7 @@ import "github.com/cockroachdb/pebble/v2"
 
 // An index block holds a separator for each block below it, and a separator is as long as the common prefix of two
 // keys. If a block holds only one or two keys, the top-level index of a file therefore has a large part of all keys.
-// Files with long keys get larger blocks, which bound that index at about a thirty-second of the file.
+// Files with long keys get larger blocks, which bound that index at about a twelfth of the file, even a well compressed one.
 const (
 	// LongKeyBytes is the least length of a long key.
 	LongKeyBytes = 2 << 10
@@ -17,8 +17,8 @@ const (
 // BlockSizes has the target sizes of the blocks of an sstable.
 type BlockSizes struct{ DataBytes, IndexBytes int }
 
-// LongKeyBlockSizes are for files with long keys.
-var LongKeyBlockSizes = BlockSizes{DataBytes: 256 << 10, IndexBytes: 512 << 10}
+// LongKeyBlockSizes are for files with long keys. The data blocks stay small, because each read of a short key in such a file takes one.
+var LongKeyBlockSizes = BlockSizes{DataBytes: 48 << 10, IndexBytes: 1 << 20}
 
 // HasLongKeys reports whether a file with entryCount keys of keyBytes in total needs LongKeyBlockSizes.
 func HasLongKeys(keyBytes, entryCount uint64) bool {

@@ -13,6 +13,10 @@ const (
 	// FeatureFollowerQueries is the answer to a read's probe by followers, or by the transaction coordinator alone.
 	FeatureFollowerQueries Feature = 4
 
+	// FeatureCompactTransactions is the shard command of version 4, which can be compressed and stores votes in
+	// pages.
+	FeatureCompactTransactions Feature = 4
+
 	// FeatureWatchOwners is the user in a watch, and the EXEC that is checked against that user's watches.
 	FeatureWatchOwners Feature = 4
 

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -97,7 +96,7 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 		return nil, unlistedUntil, nil
 	}
 	storedVotes := make(map[uint64]bool)
-	if err := visitVotes(records, startSlot, func(vote record.Intent) { storedVotes[vote.Participant.Sequence] = true }); err != nil {
+	if err := record.VisitVotes(records, startSlot, func(vote record.Intent) { storedVotes[vote.Participant.Sequence] = true }); err != nil {
 		return nil, unlistedUntil, err
 	}
 	// A vote stays stored until its home has logged the outcome. Those in the end of a survivor's log can
@@ -133,25 +132,13 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 	return suspects, unlistedUntil, err
 }
 
-// visitVotes visits the votes that the shard at startSlot has not released.
-func visitVotes(records record.Scanner, startSlot base.Slot, visit func(record.Intent)) (err error) {
-	scanErr := records.Scan(record.AppendKey(nil, startSlot, record.KindIntent, nil), record.AppendKey(nil, startSlot, record.KindIntent+1, nil), func(_, data []byte) bool {
-		var vote record.Intent
-		if vote, err = record.DecodeIntent(data); err == nil {
-			visit(vote)
-		}
-		return err == nil
-	})
-	return cmp.Or(scanErr, err)
-}
-
 // visitAttemptTerms visits each attempt of which records, a state of shard, has a vote or evidence.
 func visitAttemptTerms(records record.Scanner, shard base.ShardID, shardCount int, visit func(home base.ShardID, term uint64)) error {
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	visitAttempt := func(id []byte, attempt record.Attempt) {
 		visit(base.FindShard(base.ComputeSlot(id), shardCount), attempt.Term)
 	}
-	if err := visitVotes(records, startSlot, func(vote record.Intent) { visitAttempt(vote.ID, vote.Attempt) }); err != nil {
+	if err := record.VisitVotes(records, startSlot, func(vote record.Intent) { visitAttempt(vote.ID, vote.Attempt) }); err != nil {
 		return err
 	}
 	return record.VisitEvidence(records, startSlot, func(evidence *record.Evidence) error {

@@ -2,7 +2,6 @@ package contents
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"strconv"
 
@@ -13,13 +12,9 @@ import (
 // DumpPendingWrites writes a line for each write of the transactions that are pending in one replica, whose
 // first slot is startSlot. A replica cannot decide them alone, and they may have been acknowledged. Each
 // line has the key's state after the lines before it. getRecord reads a record of the replica.
-func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byte, bool, error), startSlot base.Slot, output io.Writer) (err error) {
+func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byte, bool, error), startSlot base.Slot, output io.Writer) error {
 	var state record.ShardState
-	scanErr := replica.Scan(record.AppendKey(nil, startSlot, record.KindIntent, nil), record.AppendKey(nil, startSlot, record.KindIntent+1, nil), func(_, data []byte) bool {
-		err = state.AddRecord(record.KindIntent, data)
-		return err == nil
-	})
-	if err := errors.Join(scanErr, err); err != nil {
+	if err := record.ScanVoteRecords(replica, startSlot, state.AddRecord); err != nil {
 		return err
 	}
 	// Only increments share a key.

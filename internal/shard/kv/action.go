@@ -215,7 +215,7 @@ func (m *Machine) executeActions(c *command) Result {
 		}
 	}
 	m.exec.fail(decoder.Err())
-	m.votes.storeWatermarks()
+	m.votes.storeChanges()
 	m.evidence.store()
 	return Result{Payload: results}
 }

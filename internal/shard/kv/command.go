@@ -32,6 +32,8 @@ const (
 	// These two add a resendCheck to commandOperations, and a watchOrigin to commandWatch.
 	commandCheckedOperations commandKind = 15
 	commandOwnedWatch        commandKind = 16
+	// commandCompressed is followed by another command as an S2 block.
+	commandCompressed commandKind = 17
 )
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
@@ -126,7 +128,7 @@ func EncodeResumeCommand() []byte { return appendCommandKind(nil, commandResume)
 // decode replaces c with the command in data, and reuses the capacity of its lists.
 func (c *command) decode(data []byte) error {
 	decoder := base.NewDecoder(data)
-	decoder.ReadVersionInRange("shard command", commandVersion, commandVersion3)
+	decoder.ReadVersionInRange("shard command", commandVersion, commandVersion4)
 	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], action: Action{Participants: c.action.Participants}}
 	switch c.kind {
 	case commandCheckedOperations:

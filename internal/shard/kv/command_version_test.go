@@ -9,7 +9,7 @@ import (
 
 // runInBothVersions passes check the expected result of each command version.
 func runInBothVersions(t *testing.T, version2Result, version3Result string, check func(p *replicaPair, expected string)) {
-	for version, expected := range map[byte]string{commandVersion: version2Result, commandVersion3: version3Result} {
+	for version, expected := range map[byte]string{commandVersion: version2Result, commandVersion3: version3Result, commandVersion4: version3Result} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			p := newReplicaPair(t)
 			p.commandVersion = version

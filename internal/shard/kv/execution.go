@@ -19,8 +19,8 @@ type execution struct {
 	lookahead  *lookahead
 	err        error
 	needsReply bool
-	// isVersion3 means that the command has commandVersion3.
-	isVersion3 bool
+	// These mean that the command has at least commandVersion3 or commandVersion4.
+	isVersion3, isVersion4 bool
 	// nowMillis is the time of the request: at least the replicated clock.
 	nowMillis int64
 	commandBuffers
@@ -28,8 +28,8 @@ type execution struct {
 
 // commandBuffers is the scratch space of one command.
 type commandBuffers struct {
-	effects                          []record.Effect
-	keyBuffer, valueBuffer, evidence []byte
+	effects                                    []record.Effect
+	keyBuffer, valueBuffer, evidence, votePage []byte
 	// valueKey is the last result of formatValueKey.
 	valueKey []byte
 }

@@ -21,11 +21,7 @@ func ReadFence(reader storage.Reader, start, end base.Slot, epoch uint64) (isFen
 	if err != nil || !header.IsFenced || header.FenceEpoch != epoch {
 		return false, false, err
 	}
-	_, err = ScanRecords(reader, RecordRange{Kind: record.KindIntent, StartSlot: start, EndSlot: start + 1}, func(_, data []byte) (bool, error) {
-		intent, err := record.DecodeIntent(data)
-		hasKeys = intent.State == record.VotePending
-		return !hasKeys, err
-	})
+	err = record.VisitVotes(reader, start, func(vote record.Intent) { hasKeys = hasKeys || vote.State == record.VotePending })
 	if err == nil && !hasKeys {
 		hasKeys, err = hasUnexpiredKey(reader, start, end, header.ClockMillis)
 	}

@@ -34,7 +34,7 @@ type replicaPair struct {
 }
 
 func newReplicaPair(t testing.TB) *replicaPair {
-	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000, commandVersion: commandVersion3}
+	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000, commandVersion: commandVersion4}
 	pair.leader = pair.openMachine(pair.records)
 	pair.leader.HandleEvents = func(_ base.GroupID, events Events) { pair.events = events }
 	pair.replica = NewReplica(pair.leader, pair)
@@ -68,7 +68,7 @@ func (p *replicaPair) apply(data []byte) (result Result) {
 	reply, err := p.leader.Apply(p.records, multiraft.Command{Data: input, Index: p.index, Term: p.term, NeedsReply: true})
 	clear(input) // The machine must not retain the log's buffer.
 	if err == nil {
-		_, err = p.openMachine(p.followerRecords).Apply(p.followerRecords, multiraft.Command{Data: data, Index: p.index, Term: p.term})
+		_, err = p.openMachine(p.followerRecords).Apply(p.followerRecords, multiraft.Command{Data: CompressCommand(new([]byte), data), Index: p.index, Term: p.term})
 	}
 	if err == nil && reply != nil {
 		result, err = DecodeResult(reply)
@@ -124,7 +124,7 @@ func (p *replicaPair) expectNothingPending() {
 		p.apply(release)
 	}
 	for key := range p.records {
-		if kind := record.Kind(key[2]); kind >= record.KindIntent && kind <= record.KindWatch {
+		if kind := record.Kind(key[2]); kind.HasVotes() || kind == record.KindWaiter || kind == record.KindWatch {
 			p.t.Fatalf("record %q remains", key)
 		}
 	}

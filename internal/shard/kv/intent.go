@@ -65,16 +65,20 @@ func (t *voteTable) newIntent(key AttemptKey, stored *record.Intent) *intent {
 
 // settle replaces the intent of voted by a vote that holds no keys. The caller applies its effects.
 func (t *voteTable) settle(voted *vote, isCommitted bool) {
-	resolved, number := voted.intent, voted.number
+	resolved, location := voted.intent, voted.getLocation()
 	t.endIntent(voted, isCommitted)
 	if resolved.key.Coordinator == 0 {
-		t.records.deleteNumbered(record.KindIntent, number)
+		t.stored.deleteVote(location)
 		return
 	}
-	t.writeRecord(number, &record.Intent{
-		State: resolved.state, Coordinator: resolved.key.Coordinator, ID: resolved.id, Attempt: resolved.key.GetAttempt(t.records.group),
+	attempt := resolved.key.GetAttempt(t.records.group)
+	t.stored.settleVote(location, &record.Intent{
+		State: resolved.state, Coordinator: resolved.key.Coordinator, ID: resolved.id, Attempt: attempt,
 		Participant: record.Participant{Slot: t.records.startSlot, Sequence: resolved.sequence},
 	})
+	if isCommitted {
+		t.evidence.addParticipant(resolved.id, attempt, resolved.sequence)
+	}
 }
 
 // endIntent unlocks the keys of an intent for later commands. Readers see it until Publish. An intent

@@ -59,6 +59,20 @@ func (m *Machine) GetGroup() base.GroupID { return m.group }
 
 // Apply implements multiraft.StateMachine. DecodeResult decodes the reply.
 func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte, error) {
+	if !isCompressedCommand(input.Data) {
+		return m.applyCommand(writer, &input)
+	}
+	buffer, _ := commandBufferPool.Get().(*[]byte)
+	defer commandBufferPool.Put(buffer)
+	data, err := decompressCommand(buffer, input.Data)
+	if err != nil {
+		return nil, err
+	}
+	input.Data = data
+	return m.applyCommand(writer, &input)
+}
+
+func (m *Machine) applyCommand(writer storage.Writer, input *multiraft.Command) ([]byte, error) {
 	exec := &m.exec
 	if input.Index != exec.index {
 		cpucache.PrefetchObject(m)
@@ -69,7 +83,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	if legacy.IsLegacy(input.Data) {
 		return nil, m.applyLegacyCommand(writer, input.Data)
 	}
-	exec.writer, exec.isVersion3 = writer, len(input.Data) > 0 && input.Data[0] == commandVersion3
+	exec.writer, exec.isVersion3 = writer, len(input.Data) > 0 && input.Data[0] >= commandVersion3
 	if m.legacy != nil || exec.term != m.checkedTerm {
 		m.dropInheritedCommands()
 	}
@@ -83,9 +97,10 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	if err := m.command.decode(input.Data); err != nil {
 		return nil, err
 	}
-	exec.needsReply = input.NeedsReply
+	exec.needsReply, exec.isVersion4 = input.NeedsReply, input.Data[0] >= commandVersion4
 	m.beginRequest(m.command.timeMillis)
 	result := m.execute(&m.command, input.Data)
+	m.votes.storeChanges()
 	m.evidence.store()
 	m.records.storeSum()
 	var reply []byte
@@ -99,7 +114,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 // dropInheritedCommands precedes the first command of a term or of version 2. Repeating it after a
 // restart changes nothing.
 func (m *Machine) dropInheritedCommands() {
-	m.exec.needsReply, m.checkedTerm = false, m.exec.term
+	m.exec.needsReply, m.exec.isVersion4, m.checkedTerm = false, false, m.exec.term
 	if m.legacy != nil {
 		m.finishUpgrade()
 	}

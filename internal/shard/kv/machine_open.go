@@ -49,6 +49,7 @@ func newMachine(shard shardRange) *Machine {
 	}
 	m.votes = voteTable{
 		exec: exec, records: records, mutex: mutex, locks: &m.locks, evidence: &m.evidence, sessions: &m.sessions,
+		stored:            voteRecords{exec: exec, records: records},
 		getBarrierVersion: m.readBarrierVersion, failures: map[AttemptKey]Result{}, watermarks: map[base.NodeID]uint64{},
 	}
 	return m
@@ -64,11 +65,12 @@ func (m *Machine) readBarrierVersion() int64 {
 
 func (m *Machine) loadShardRecords(reader storage.Reader) error {
 	var waiters []*waiter
+	var voteReader record.VoteReader
 	var loadErr error
 	lower, upper := record.AppendKey(nil, m.startSlot, record.KindHeader, nil), record.AppendKey(nil, m.startSlot, record.KindEvidence, nil)
 	err := reader.Scan(lower, upper, func(key, data []byte) bool {
 		var loaded *waiter
-		loaded, loadErr = m.loadShardRecord(key, bytes.Clone(data))
+		loaded, loadErr = m.loadShardRecord(&voteReader, key, bytes.Clone(data))
 		if loaded != nil {
 			waiters = append(waiters, loaded)
 		}
@@ -86,7 +88,7 @@ func (m *Machine) loadShardRecords(reader storage.Reader) error {
 }
 
 // loadShardRecord takes ownership of data and indexes it, except that it returns a waiter.
-func (m *Machine) loadShardRecord(key, data []byte) (loaded *waiter, err error) {
+func (m *Machine) loadShardRecord(voteReader *record.VoteReader, key, data []byte) (loaded *waiter, err error) {
 	_, kind, name, err := record.ParseKey(key)
 	if err != nil {
 		return nil, err
@@ -101,6 +103,12 @@ func (m *Machine) loadShardRecord(key, data []byte) (loaded *waiter, err error) 
 	if kind == record.KindWatermark {
 		return nil, m.votes.loadWatermark(base.NodeID(number), data)
 	}
+	if kind == record.KindVoteUpdates || kind == record.KindVotePage {
+		return nil, voteReader.ReadRecord(kind, data, func(stored record.Intent, location record.VoteLocation) {
+			m.votes.stored.loadPagedVote(voteReader, number)
+			m.votes.load(NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator), location, &stored)
+		})
+	}
 	m.records.numbers.reserve(number)
 	switch {
 	case kind == record.KindIntent:
@@ -109,7 +117,7 @@ func (m *Machine) loadShardRecord(key, data []byte) (loaded *waiter, err error) 
 			return nil, err
 		}
 		key := NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator)
-		m.votes.load(key, number, &stored)
+		m.votes.load(key, record.VoteLocation{Number: number}, &stored)
 		if stored.IsLegacy() {
 			m.getLegacyState().intents[number] = key
 		}

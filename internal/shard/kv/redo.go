@@ -92,7 +92,6 @@ func (m *Machine) executeRedo(c *command) (result Result) {
 		}
 	}
 	m.exec.fail(decoder.Err())
-	m.votes.storeWatermarks()
 	return result
 }
 

@@ -122,16 +122,22 @@ type Pending struct {
 	IsWaiting bool
 	// IsOutsideCuts is set for an intent that this leader has granted since the last barrier.
 	IsOutsideCuts bool
-	number        uint32
+	location      record.VoteLocation
 }
 
 // LoadID sets the ID of a settled vote from its record. It fails if the vote is not in the applied state.
 func (r *Replica) LoadID(settled *Pending) (isLoaded bool) {
+	kind := record.KindIntent
+	if settled.location.IsPaged {
+		kind = record.KindVotePage
+	}
 	_ = r.store.View(func(reader storage.Reader) error {
-		data, _, _ := reader.Get(appendNumberedKey(nil, r.startSlot, record.KindIntent, settled.number))
-		stored, err := record.DecodeIntent(data)
-		settled.ID, isLoaded = stored.ID, err == nil && NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator) == settled.Key
-		return nil
+		data, _, _ := reader.Get(appendNumberedKey(nil, r.startSlot, kind, settled.location.Number))
+		return new(record.VoteReader).ReadRecord(kind, data, func(stored record.Intent, _ record.VoteLocation) {
+			if NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator) == settled.Key {
+				settled.ID, isLoaded = bytes.Clone(stored.ID), true
+			}
+		})
 	})
 	return isLoaded
 }
@@ -148,7 +154,7 @@ func (r *Replica) ListPending(selection PendingSelection) (list []Pending, total
 	r.mutex.Lock()
 	for stored := range r.votes.all() {
 		if stored.intent == nil && stored.index <= selection.MaxSettledIndex {
-			list = append(list, Pending{Key: stored.key, Sequence: stored.sequence, IsSettled: true, number: stored.number})
+			list = append(list, Pending{Key: stored.key, Sequence: stored.sequence, IsSettled: true, location: stored.getLocation()})
 		} else if stored.intent != nil && (stored.index <= selection.MaxIndex || stored.intent.term < selection.Term) {
 			list = append(list, r.describeIntent(stored.intent, selection.Term))
 		}

@@ -27,13 +27,14 @@ type Votes struct {
 // ReadVotes reads records, a state of the shard that starts at startSlot.
 func ReadVotes(records record.Scanner, startSlot base.Slot) (votes Votes, err error) {
 	votes.Watermarks = map[base.NodeID]uint64{}
-	scanErr := records.Scan(record.AppendKey(nil, startSlot, record.KindIntent, nil), record.AppendKey(nil, startSlot, record.KindWatermark+1, nil), func(key, data []byte) bool {
-		switch _, kind, name, _ := record.ParseKey(key); {
-		case kind == record.KindIntent:
-			var stored record.Intent
-			stored, err = record.DecodeIntent(data)
-			votes.Stored = append(votes.Stored, Vote{NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator), slices.Clone(stored.ID), stored.State, stored.Participant.Sequence})
-		case kind == record.KindWatermark && len(name) == 4:
+	err = record.VisitVotes(records, startSlot, func(stored record.Intent) {
+		votes.Stored = append(votes.Stored, Vote{NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator), slices.Clone(stored.ID), stored.State, stored.Participant.Sequence})
+	})
+	if err != nil {
+		return votes, err
+	}
+	scanErr := records.Scan(record.AppendKey(nil, startSlot, record.KindWatermark, nil), record.AppendKey(nil, startSlot, record.KindWatermark+1, nil), func(key, data []byte) bool {
+		if name := key[record.PrefixLength:]; len(name) == 4 {
 			decoder := newVersionedDecoder(data)
 			votes.Watermarks[base.NodeID(binary.BigEndian.Uint32(name))] = decoder.ReadUvarint()
 			err = decoder.Err()

@@ -56,7 +56,7 @@ type legacyWriter struct {
 func (w legacyWriter) Set(key, data []byte) {
 	w.Writer.Set(key, data)
 	if kind := record.Kind(key[2]); kind.IsShardLevel() {
-		_, err := w.machine.loadShardRecord(key, bytes.Clone(data))
+		_, err := w.machine.loadShardRecord(new(record.VoteReader), key, bytes.Clone(data))
 		w.machine.exec.fail(err)
 	} else if kind == record.KindValue {
 		value, _ := record.DecodeValue(data)

@@ -22,7 +22,7 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	key := []byte("key")
 	get := AppendOperationsCommand(nil, 1, []Operation{{Code: CodeGet, Key: key}}, nil)
 	for name, err := range map[string]error{
-		"command version": apply(testkit.MapStore{}, []byte{commandVersion3 + 1, byte(commandSet)}),
+		"command version": apply(testkit.MapStore{}, []byte{commandVersion4 + 1, byte(commandSet)}),
 		"command kind":    apply(testkit.MapStore{}, []byte{commandVersion, 200}),
 		"action kind":     apply(testkit.MapStore{}, encodeTestAction(1, 200, "")),
 		"TXN operation":   apply(testkit.MapStore{}, AppendAction(nil, &Action{Kind: ActionPrepare, Key: AttemptKey{Coordinator: 1}, Operations: []byte{200, 0, 0, 0, 0}})),

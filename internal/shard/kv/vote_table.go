@@ -20,10 +20,18 @@ type vote struct {
 	intent *intent
 	// index is that of the entry that voted, or 0 if it was applied before OpenMachine.
 	index, sequence uint64
-	number          uint32
-	state           record.VoteState
+	// These are the fields of a record.VoteLocation, without its padding.
+	number    uint32
+	isPaged   bool
+	pageIndex uint8
+
+	state record.VoteState
 	// outcome is that of the intent, or 0. It can be known before it is logged, so no record depends on it.
 	outcome record.Outcome
+}
+
+func (v *vote) getLocation() record.VoteLocation {
+	return record.VoteLocation{Number: v.number, IsPaged: v.isPaged, Index: v.pageIndex}
 }
 
 // voteTable has the votes of a shard, by attempt, and is the only writer of their records. An attempt has at
@@ -36,6 +44,7 @@ type voteTable struct {
 	locks    *lockTable
 	evidence *evidenceLog
 	sessions *sessionTable
+	stored   voteRecords
 	// getBarrierVersion returns the barrierVersion of a new intent that this node has proposed.
 	getBarrierVersion func() int64
 
@@ -112,26 +121,18 @@ func (t *voteTable) findResult(key AttemptKey) (result Result, found bool) {
 func (t *voteTable) store(action *Action, stored *record.Intent) Result {
 	stored.ID, stored.Coordinator, stored.Attempt = action.ID, action.Key.Coordinator, action.Key.GetAttempt(t.records.group)
 	stored.Participant = record.Participant{Slot: t.records.startSlot, Sequence: t.records.allocateSequence()}
-	number := t.records.numbers.allocate()
-	t.writeRecord(number, stored)
-	return t.getResult(t.load(action.Key, number, stored))
+	if stored.State == record.VoteCommitted {
+		t.evidence.addParticipant(stored.ID, stored.Attempt, stored.Participant.Sequence)
+	}
+	return t.getResult(t.load(action.Key, t.stored.addVote(stored), stored))
 }
 
 func (t *voteTable) storeRefusal(action *Action) Result {
 	return t.store(action, &record.Intent{State: record.VoteRefused})
 }
 
-func (t *voteTable) writeRecord(number uint32, stored *record.Intent) {
-	t.exec.valueBuffer = record.AppendIntent(t.exec.valueBuffer[:0], stored)
-	t.exec.entryOutputBytes += len(t.exec.valueBuffer)
-	t.exec.writer.Set(t.records.formatNumberedKey(record.KindIntent, number), t.exec.valueBuffer)
-	if stored.State == record.VoteCommitted {
-		t.evidence.addParticipant(stored.ID, stored.Attempt, stored.Participant.Sequence)
-	}
-}
-
 // load copies what it needs from stored.
-func (t *voteTable) load(key AttemptKey, number uint32, stored *record.Intent) *vote {
+func (t *voteTable) load(key AttemptKey, location record.VoteLocation, stored *record.Intent) *vote {
 	if t.find(key) != nil {
 		panic(fmt.Sprintf("%s has two votes on the attempt %+v", t.records.group, key))
 	}
@@ -142,7 +143,10 @@ func (t *voteTable) load(key AttemptKey, number uint32, stored *record.Intent) *
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := t.insert(key.computeHash())
-	*added = vote{key: key, intent: granted, index: t.exec.index, sequence: stored.Participant.Sequence, number: number, state: stored.State}
+	*added = vote{
+		key: key, intent: granted, index: t.exec.index, sequence: stored.Participant.Sequence, state: stored.State,
+		number: location.Number, isPaged: location.IsPaged, pageIndex: location.Index,
+	}
 	switch stored.State {
 	case record.VotePending:
 		t.locks.acquireLocked(granted, t.exec.lookahead)
@@ -177,7 +181,7 @@ func (t *voteTable) release(key AttemptKey) {
 
 // delete needs a vote that is no intent.
 func (t *voteTable) delete(deleted *vote) {
-	t.records.deleteNumbered(record.KindIntent, deleted.number)
+	t.stored.deleteVote(deleted.getLocation())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeLocked(deleted.key)
@@ -200,7 +204,9 @@ func (t *voteTable) raiseWatermark(key AttemptKey) {
 	t.watermarks[key.Coordinator] = max(t.watermarks[key.Coordinator], key.Sequence+1)
 }
 
-func (t *voteTable) storeWatermarks() {
+// storeChanges ends each command.
+func (t *voteTable) storeChanges() {
+	t.stored.storeChanges()
 	for _, coordinator := range t.changedWatermarks {
 		t.exec.valueBuffer = binary.AppendUvarint(append(t.exec.valueBuffer[:0], commandVersion), t.watermarks[coordinator])
 		t.exec.writer.Set(t.records.formatNumberedKey(record.KindWatermark, uint32(coordinator)), t.exec.valueBuffer)

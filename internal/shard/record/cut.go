@@ -30,6 +30,7 @@ type ShardState struct {
 	lastGrants map[string]Attempt
 	// countedGrants has the grants for which ComputeChecksum corrects.
 	countedGrants []countedGrant
+	voteReader    VoteReader
 }
 
 type grantKey struct {
@@ -37,18 +38,18 @@ type grantKey struct {
 	attempt  Attempt
 }
 
-// AddRecord adds a copy of a shard-level record. It ignores the kinds that affect no contents.
+// AddRecord adds a copy of a shard-level record, in the order of their keys. It ignores the kinds that affect no contents.
 func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 	if kind == KindHeader {
 		s.Header, err = DecodeHeader(data)
 	}
-	if kind != KindIntent {
+	if !kind.HasVotes() {
 		return err
 	}
-	intent, err := DecodeIntent(bytes.Clone(data))
-	if err != nil {
-		return err
-	}
+	return s.voteReader.ReadRecord(kind, bytes.Clone(data), s.addVote)
+}
+
+func (s *ShardState) addVote(intent Intent, _ VoteLocation) {
 	if s.grants == nil {
 		s.grants, s.lastGrants = map[grantKey]bool{}, map[string]Attempt{}
 	}
@@ -60,7 +61,6 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 	if intent.State == VotePending {
 		s.Intents = append(s.Intents, intent)
 	}
-	return nil
 }
 
 func (s *ShardState) isIncomplete() bool { return s.IsSalvaged && !s.Header.IsFenced }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -33,14 +32,10 @@ func ReadChecksumState(records Scanner, startSlot base.Slot) (*ShardState, error
 		return nil, err
 	}
 	state := &ShardState{Header: header, grants: map[grantKey]bool{}}
-	var vote Intent
-	scanErr := records.Scan(AppendKey(nil, startSlot, KindIntent, nil), AppendKey(nil, startSlot, KindIntent+1, nil), func(_, data []byte) bool {
-		err = vote.Decode(data)
+	return state, VisitVotes(records, startSlot, func(vote Intent) {
 		state.grants[grantKey{base.ComputeSlot(vote.ID), vote.Attempt}] = vote.State.IsGrant()
 		state.addCountedGrant(&vote)
-		return err == nil
 	})
-	return state, cmp.Or(scanErr, err)
 }
 
 // ChecksumQueryKind says what a ChecksumQuery asks for. The numbers are sent between nodes.

@@ -117,9 +117,10 @@ func VisitAllEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence
 	if err != nil {
 		return err
 	}
-	scanErr := records.Scan(AppendKey(nil, startSlot, KindIntent, nil), AppendKey(nil, startSlot, KindIntent+1, nil), func(_, data []byte) bool {
-		err = visitIntent(data, visit)
-		return err == nil
+	scanErr := VisitVotes(records, startSlot, func(vote Intent) {
+		if err == nil && vote.State == VotePending {
+			err = visit(&Evidence{ID: vote.ID, Attempt: vote.Attempt, Sequence: vote.Participant.Sequence, IsPending: true})
+		}
 	})
 	if err != nil || scanErr != nil {
 		return cmp.Or(scanErr, err)
@@ -129,14 +130,6 @@ func VisitAllEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence
 		return err == nil
 	})
 	return cmp.Or(scanErr, err)
-}
-
-func visitIntent(data []byte, visit func(*Evidence) error) error {
-	intent, err := DecodeIntent(data)
-	if err != nil || intent.State != VotePending {
-		return err
-	}
-	return visit(&Evidence{ID: intent.ID, Attempt: intent.Attempt, Sequence: intent.Participant.Sequence, IsPending: true})
 }
 
 func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {

@@ -35,6 +35,9 @@ const (
 	// KindWatermark holds the lowest attempt sequence of one coordinator on which the shard still
 	// votes. Its name is the 4-byte id of that node. Snapshot readers ignore it.
 	KindWatermark Kind = 0x04
+	// KindVoteUpdates is an UpdateBlock, and KindVotePage a list of Intent. The name of each is its reused 4-byte number.
+	KindVoteUpdates Kind = 0x05
+	KindVotePage    Kind = 0x06
 	// KindEvidence is a list of Evidence. Its name is an 8-byte sequence. Backups omit it.
 	KindEvidence Kind = 0x0f
 	// KindValue is a Value. Its name is the user's key.
@@ -84,7 +87,7 @@ func ParseKey(key []byte) (slot base.Slot, kind Kind, name []byte, err error) {
 	if slot >= base.SlotCount {
 		return 0, 0, nil, fmt.Errorf("record key has the invalid slot %d: %w", slot, base.ErrCorrupt)
 	}
-	if kind > KindBucketedTransaction || (kind > KindWatermark && kind < KindEvidence) {
+	if kind > KindBucketedTransaction || (kind > KindVotePage && kind < KindEvidence) {
 		return 0, 0, nil, fmt.Errorf("record key has the unknown kind %d: %w", kind, base.ErrUnknownVersion)
 	}
 	return slot, kind, key[prefixLength:], nil

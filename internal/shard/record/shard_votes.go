@@ -8,7 +8,7 @@ import (
 // WithoutIntents returns the part of s that Cut.GetShardState needs, which retains no key or value.
 func (s *ShardState) WithoutIntents() *ShardState {
 	votes := *s
-	votes.Intents = nil
+	votes.Intents, votes.voteReader = nil, VoteReader{}
 	return &votes
 }
 

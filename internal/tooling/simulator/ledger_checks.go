@@ -3,6 +3,8 @@ package simulator
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -118,7 +120,8 @@ func (w *ledgerWorkload) resolveCut(shards []records, isSalvaged bool) map[strin
 	values, cut := map[string]record.Value{}, &simulatedCut{shards, make([]record.ShardState, len(shards))}
 	var intents []record.Intent
 	for index, shard := range shards {
-		for key, data := range shard {
+		for _, key := range slices.Sorted(maps.Keys(shard)) {
+			data := shard[key]
 			_, kind, name, err := record.ParseKey([]byte(key))
 			if kind == record.KindValue {
 				values[string(name)], err = record.DecodeValue(data)

@@ -26,10 +26,13 @@ MAX_FRAME_BYTES = 256 << 20
 ID_PATTERN = r"[0-9a-z]{1,64}-[0-9]{6,}(-[0-9a-z]{8})?"
 NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z._-]{0,99}"
 RECORD_HEADER, RECORD_INTENT, RECORD_VALUE, RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION = 0x00, 0x01, 0x10, 0x11, 0x12
+RECORD_VOTE_UPDATES, RECORD_VOTE_PAGE = 0x05, 0x06
 IGNORED_RECORDS = (0x02, 0x03, 0x04, 0x0F)
 EFFECT_READ, EFFECT_SET, EFFECT_DELETE, EFFECT_INCREMENT, EFFECT_BOUND = range(1, 6)
 OUTCOME_ABORTED, OUTCOME_COMMITTED, OUTCOME_STAGED = 1, 2, 4
-VOTE_PENDING, VOTE_COMMITTED = 0, 1
+VOTE_PENDING, VOTE_COMMITTED, VOTE_REFUSED = 0, 1, 3
+UPDATE_NONE, UPDATE_COMMITTED, UPDATE_REFUSED, UPDATE_RELEASED = range(4)
+UPDATE_BLOCK_PAGE_COUNT = 16
 HEADER_IS_FENCED, HEADER_HAS_SUM = 2, 16
 COUNTED_FLAG, CHECKSUM_MODULUS = 2**62, 2**64
 
@@ -305,6 +308,27 @@ def read_intent(decoder):
     return Intent(*identity, state, clock, decoder.read_list(lambda: read_effect(decoder, version)) if state == VOTE_PENDING else [])
 
 
+def read_votes(kind: int, decoder: Decoder, page_updates: dict[int, int]) -> list[Intent]:
+    """Returns the unreleased votes in a record. page_updates collects the shard's updates, which precede its pages."""
+    if kind == RECORD_INTENT:
+        return [read_intent(decoder)]
+    require(decoder.read_version() == 2, f"a record of kind {kind:#x} has version 1")
+    number, votes = decoder.read_uvarint(), []
+    if kind == RECORD_VOTE_UPDATES:
+        for index in range(UPDATE_BLOCK_PAGE_COUNT):
+            page_updates[number * UPDATE_BLOCK_PAGE_COUNT + index] = int.from_bytes(decoder.read_exactly(8), "little")
+        return votes
+    updates = page_updates.get(number, 0)
+    while decoder.offset < len(decoder.data):
+        vote = read_intent(Decoder(decoder.read_bytes()))
+        updates, update = divmod(updates, 4)
+        if update == UPDATE_NONE:
+            votes.append(vote)
+        elif update != UPDATE_RELEASED:
+            votes.append(vote._replace(state=VOTE_COMMITTED if update == UPDATE_COMMITTED else VOTE_REFUSED, effects=[]))
+    return votes
+
+
 def read_transaction(decoder):
     version, outcome, attempt = decoder.read_version(), decoder.read_u8(), decoder.read_uvarints(3)
     if version == 2 and outcome != OUTCOME_STAGED:
@@ -368,7 +392,7 @@ def resolve_contents(shards, is_salvage_copy, statistics):
     values, transactions, intents, grants, shard_clocks, key_clocks, incomplete_shards = {}, {}, [], {}, [], {}, []
     last_grants, votes, checksum = {}, [], 0
     for records, entry_clock in shards:
-        is_fenced, clock, oldest_bucket = False, 0, 0
+        is_fenced, clock, oldest_bucket, page_updates = False, 0, 0, {}
         for record_key, record_value in sorted(records.items()):
             kind, name, decoder = record_key[2], record_key[3:], Decoder(record_value)
             if kind == RECORD_VALUE:
@@ -378,14 +402,14 @@ def resolve_contents(shards, is_salvage_copy, statistics):
             elif kind == RECORD_HEADER:
                 is_fenced, clock, oldest_bucket, header_sum = read_header(decoder)
                 checksum += header_sum
-            elif kind == RECORD_INTENT:
-                intent = read_intent(decoder)
-                votes.append(intent)
-                grants[int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt] = intent.state in (VOTE_PENDING, VOTE_COMMITTED)
-                if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
-                    last_grants[intent.id] = max(intent.attempt, last_grants.get(intent.id, intent.attempt))
-                if intent.state == VOTE_PENDING:
-                    intents.append(intent)
+            elif kind in (RECORD_INTENT, RECORD_VOTE_UPDATES, RECORD_VOTE_PAGE):
+                for intent in read_votes(kind, decoder, page_updates):
+                    votes.append(intent)
+                    grants[int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt] = intent.state in (VOTE_PENDING, VOTE_COMMITTED)
+                    if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
+                        last_grants[intent.id] = max(intent.attempt, last_grants.get(intent.id, intent.attempt))
+                    if intent.state == VOTE_PENDING:
+                        intents.append(intent)
             elif kind in (RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION):
                 bucket_length = 4 if kind == RECORD_BUCKETED_TRANSACTION else 0
                 if int.from_bytes(name[:bucket_length], "big") >= oldest_bucket:

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -11,9 +10,9 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
@@ -147,21 +146,28 @@ func TestRefusingShardAnswersNoRequestThatAnotherNodeHasAdmitted(t *testing.T) {
 }
 
 // Shard 1 is loaded from a cut that has all its writes, but no longer the id, whose retention has ended.
-func TestKnownIssueRedoCountsAReclaimedIDTwice(t *testing.T) {
-	var violation error
+func TestRedoDoesNotCountARetiredIDAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newRedoCluster(t, 0)
 		c.mustCommit("{b}1 SET {c} 1")
 		c.runFor(3 * time.Second)
-		report := c.reformShard(1, len(c.nodes[0].log))
-		maps.DeleteFunc(c.nodes[0].records, func(key string, _ []byte) bool {
-			_, kind, _, _ := record.ParseKey([]byte(key))
-			return kind == record.KindEvidence || kind == record.KindTransaction || kind == record.KindBucketedTransaction
-		})
+		header, err := record.ReadHeader(c.nodes[0].records, 0)
+		c.mustSucceed(err)
+		closing := kv.Advance{EndMillis: header.Retention.NextMillis, NextIntervalMillis: time.Hour.Milliseconds(), NextBucket: header.OpenBucket + 1}
+		for _, command := range [][]byte{closing.Encode(), kv.Retirement{ClosedByMillis: closing.EndMillis}.Encode()} {
+			c.nodes[0].applyCommand(multiraft.Command{Data: command, Index: uint64(len(c.nodes[0].log) + 1), Term: c.nodes[0].term})
+		}
+		cutIndex := len(c.nodes[0].log)
+		c.mustCommit("{b}2 SET {c}2 2") // The home loses this id, which must be recorded again.
+		c.runFor(3 * time.Second)
+		report := c.reformShard(1, cutIndex)
+		header, err = record.ReadHeader(c.nodes[0].records, 0)
+		c.mustSucceed(err)
+		maps.DeleteFunc(c.nodes[0].records, func(key string, _ []byte) bool { return header.IsOmitted([]byte(key)) })
 		c.mustSucceed(c.runRedo(&report, math.MaxInt))
-		if c.expectValues("{c}", "1"); c.sumHeaders() != 0 {
-			violation = errors.New("the checksum is not zero, although the transaction is whole")
+		c.expectValues("{c}", "1", "{c}2", "2")
+		if total := c.sumHeaders(); total != 0 {
+			t.Errorf("checksum = %v, expected 0 for whole transactions", total)
 		}
 	})
-	testkit.ExpectFailure(t, violation)
 }

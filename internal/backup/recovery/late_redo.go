@@ -48,6 +48,9 @@ func (r *redoRun) selectLostAttempts(attempts []*redoAttempt, plan *redoPlan) (s
 		home := attempt.findState(attempt.home)
 		isRecorded, isForgotten := home.Outcome == record.OutcomeCommitted, home.Outcome == 0 && !home.HasLaterAttempt
 		isCommitted := isRecorded || isForgotten && plan.isCommitted(attempt, false)
+		if home.IsRetired {
+			isRecorded, isForgotten = true, false
+		}
 		isLost, blockedShard := isForgotten, base.ShardID(0)
 		for _, shard := range attempt.participants {
 			state := attempt.findState(shard)

@@ -199,7 +199,8 @@ func (p *redoPlan) addAbort(attempt *redoAttempt) {
 // addCommit adds all steps of attempt but those for its missingShards, which it sets.
 func (p *redoPlan) addCommit(attempt *redoAttempt) {
 	outcome := attempt.findState(attempt.home).Outcome
-	needsRecord := attempt.WriteSet != nil && p.isPending[attempt.home] && outcome != record.OutcomeCommitted
+	wasRecorded := outcome == record.OutcomeCommitted || attempt.findState(attempt.home).IsRetired
+	needsRecord := attempt.WriteSet != nil && p.isPending[attempt.home] && !wasRecorded
 	if needsRecord {
 		p.addStep(attempt.home, kv.RedoRecord, attempt)
 	} else if outcome == 0 && attempt.findState(attempt.home).HasWriteSet {

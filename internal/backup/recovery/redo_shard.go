@@ -130,6 +130,8 @@ type attemptState struct {
 	HasLaterAttempt bool                 `json:",omitempty"`
 	Participants    []record.Participant `json:",omitempty"`
 	CommitMillis    int64                `json:",omitempty"`
+	// IsRetired means that the record is absent because its retention has ended, and not because it was lost.
+	IsRetired bool `json:",omitempty"`
 }
 
 func (s *attemptState) hasGrant() bool { return s.IsPending || s.IsApplied }
@@ -249,11 +251,14 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 func readAttemptStates(records record.Scanner, votes kv.Votes, group base.GroupID, shardCount int, attempts []loggedAttempt) ([]attemptState, error) {
 	startSlot, _ := base.GetSlotRange(group.Shard(), shardCount)
 	states, statesByID := make([]attemptState, len(attempts)), make(map[attemptID]*attemptState, len(attempts))
+	header, err := record.ReadHeader(records, startSlot)
+	if err != nil {
+		return nil, err
+	}
 	for index, attempt := range attempts {
 		state := &states[index]
 		statesByID[convertAttemptKey(attempt.Key)], state.IsBelowWatermark = state, attempt.Key.Sequence < votes.Watermarks[attempt.Key.Coordinator]
 		if attempt.WriteSet != nil {
-			var err error
 			if state.WouldOverwrite, err = wouldOverwrite(records, group.Shard(), attempt.WriteSet); err != nil {
 				return nil, err
 			}
@@ -269,8 +274,9 @@ func readAttemptStates(records record.Scanner, votes kv.Votes, group base.GroupI
 		if state.HasLaterAttempt = order > 0; order == 0 {
 			state.Outcome, state.Participants = stored.Outcome, stored.Participants
 		}
+		state.IsRetired = order != 0 && header.HasRetired(attempt.Key.GetAttempt(group))
 	}
-	err := record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
+	err = record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
 		if state := statesByID[newAttemptID(evidence.ID, evidence.Attempt)]; state != nil {
 			state.addEvidence(evidence)
 		}

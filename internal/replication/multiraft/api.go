@@ -105,6 +105,8 @@ type Proposal struct {
 	// IsEssential exempts the command from ErrDiskFull. Set it for commands that free space or
 	// finish work that is already accepted.
 	IsEssential bool
+	// Compress, unless nil, returns what to log in place of the final Command. The result may be in *buffer.
+	Compress func(buffer *[]byte, command []byte) []byte
 	// Order may be nil.
 	Order OrderChecker
 	Done  Completer

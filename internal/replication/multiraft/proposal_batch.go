@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -22,6 +23,8 @@ type proposalBatch struct {
 
 	// count and byteCount are the sizes to allocate.
 	count, byteCount int
+	// isCompressible means that a proposal has Compress.
+	isCompressible bool
 }
 
 func (b *proposalBatch) encode() {
@@ -39,6 +42,8 @@ type proposalEncoder struct {
 	assigned []*proposalBatch
 	// prefetchSum keeps the compiler from removing loads that only fill the cache.
 	prefetchSum int
+	// entryBuffer and commandBuffer belong to encodeCompressed.
+	entryBuffer, commandBuffer []byte
 }
 
 // encode returns the batches of proposals. Those of one group keep their order.
@@ -57,6 +62,7 @@ func (e *proposalEncoder) encode(proposals []*Proposal) (batches []*proposalBatc
 			e.open[proposal.Group], batches = batch, append(batches, batch)
 		}
 		batch.count++
+		batch.isCompressible = batch.isCompressible || proposal.Compress != nil
 		batch.byteCount += len(proposal.Command) + binary.MaxVarintLen32
 		e.assigned = append(e.assigned, batch)
 	}
@@ -67,10 +73,27 @@ func (e *proposalEncoder) encode(proposals []*Proposal) (batches []*proposalBatc
 		batch.proposals = append(batch.proposals, proposals[index])
 	}
 	for _, batch := range batches {
-		batch.encode()
+		if batch.isCompressible && batch.byteCount <= maxEntryBytes {
+			e.encodeCompressed(batch)
+		} else {
+			batch.encode()
+		}
 		delete(e.open, batch.group)
 	}
 	clear(e.assigned)
 	e.assigned = e.assigned[:0]
 	return batches
+}
+
+// encodeCompressed is proposalBatch.encode with Proposal.Compress.
+func (e *proposalEncoder) encodeCompressed(batch *proposalBatch) {
+	e.entryBuffer = append(e.entryBuffer[:0], entryPrefix...)
+	for _, proposal := range batch.proposals {
+		command := proposal.Command
+		if proposal.Compress != nil {
+			command = proposal.Compress(&e.commandBuffer, command)
+		}
+		e.entryBuffer = base.AppendBytes(e.entryBuffer, command)
+	}
+	batch.data = bytes.Clone(e.entryBuffer)
 }

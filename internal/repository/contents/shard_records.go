@@ -95,7 +95,7 @@ func (s *Snapshot) applyShardRecords(ctx context.Context, records shardRecords, 
 			err = fmt.Errorf("the header has a name of %d bytes: %w", len(name), base.ErrCorrupt)
 		case byteCount > maxIntentBytes:
 			err = fmt.Errorf("the votes of the shard exceed the limit of %d bytes", maxIntentBytes)
-		case kind == record.KindHeader || kind == record.KindIntent || bytes.Equal(iterator.Key(), dueKeysKey):
+		case kind == record.KindHeader || kind.HasVotes() || bytes.Equal(iterator.Key(), dueKeysKey):
 			records[string(iterator.Key())] = bytes.Clone(iterator.Value())
 			byteCount += int64(len(iterator.Key()) + len(iterator.Value()))
 		}

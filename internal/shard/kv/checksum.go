@@ -33,7 +33,11 @@ func (r *shardRecords) computeOwnTerm(key AttemptKey) record.Checksum {
 
 // countCommit accompanies the committed record of the attempt key, whose home is this shard.
 func (r *shardRecords) countCommit(key AttemptKey, participants []record.Participant) {
-	r.addToSum(-record.SumTerms(key.Slot, key.GetAttempt(r.group), participants))
+	attempt := key.GetAttempt(r.group)
+	r.addToSum(-record.SumTerms(key.Slot, attempt, participants))
+	if attempt.IsCounted() && attempt.Compare(r.header.LastCommit) > 0 {
+		r.header.LastCommit, r.isSumChanged = attempt, true
+	}
 }
 
 // uncountCommit reverses countCommit.

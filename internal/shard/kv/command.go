@@ -126,7 +126,12 @@ func EncodeCancelCommand(sequence uint64) []byte { return encodeNumberCommand(co
 func EncodeResumeCommand() []byte { return appendCommandKind(nil, commandResume) }
 
 // decode replaces c with the command in data, and reuses the capacity of its lists.
-func (c *command) decode(data []byte) error {
+func (c *command) decode(data []byte) (err error) {
+	var buffer []byte
+	data, err = decompressCommand(&buffer, data)
+	if err != nil {
+		return err
+	}
 	decoder := base.NewDecoder(data)
 	decoder.ReadVersionInRange("shard command", commandVersion, commandVersion4)
 	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], action: Action{Participants: c.action.Participants}}

@@ -70,7 +70,7 @@ func (t *idTable) claim(action *Action) (transaction record.Transaction, data []
 		transaction, err = record.DecodeTransaction(data)
 	}
 	t.exec.fail(err)
-	if transaction.Outcome == record.OutcomeAborted {
+	if transaction.IsAbandoned(t.records.group.Generation()) {
 		t.delete(action, bucket)
 		return record.Transaction{}, nil, 0
 	}
@@ -151,7 +151,7 @@ func (t *idTable) advanceRetentionClock(advance Advance) {
 	}
 	header.Retention = record.RetentionClock{NowMillis: advance.EndMillis, NextMillis: advance.EndMillis + advance.NextIntervalMillis}
 	if advance.NextBucket > header.OpenBucket && !header.IsOpenBucketEmpty {
-		closed := append(slices.Clone(header.ClosedBuckets), record.ClosedBucket{Bucket: header.OpenBucket, ClosedMillis: advance.EndMillis})
+		closed := append(slices.Clone(header.ClosedBuckets), record.ClosedBucket{Bucket: header.OpenBucket, ClosedMillis: advance.EndMillis, LastCommit: header.LastCommit})
 		header.Buckets = record.Buckets{OpenBucket: advance.NextBucket, OpenedMillis: advance.EndMillis, IsOpenBucketEmpty: true, ClosedBuckets: closed}
 	}
 	t.records.storeHeader()
@@ -161,7 +161,7 @@ func (t *idTable) advanceRetentionClock(advance Advance) {
 func (t *idTable) retire(closedByMillis int64) (retiredCount uint64) {
 	header := &t.records.header
 	for len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= closedByMillis {
-		header.ClosedBuckets = header.ClosedBuckets[1:]
+		header.RetiredCommit, header.ClosedBuckets = header.ClosedBuckets[0].LastCommit, header.ClosedBuckets[1:]
 		retiredCount++
 	}
 	for slot := t.records.startSlot; slot < t.records.endSlot && retiredCount > 0; slot++ {

@@ -133,11 +133,9 @@ func (s *shard) loadRecords(recordKeys [][]byte) {
 // visitReadKeys visits up to maxPrefetchKeyCount keys that applying commands can read.
 func visitReadKeys(commands iter.Seq[[]byte], visit func(key []byte)) {
 	var decoded command
-	var buffer []byte
 	keyCount := 0
-	for logged := range commands {
-		data, err := decompressCommand(&buffer, logged)
-		if err != nil || decoded.decode(data) != nil {
+	for data := range commands {
+		if decoded.decode(data) != nil {
 			continue
 		}
 		decoded.operations = slices.DeleteFunc(decoded.operations, isBlindWrite)

@@ -29,6 +29,8 @@ type ClosedBucket struct {
 	Bucket Bucket
 	// ClosedMillis is the time, by the shard's RetentionClock, from which the retention counts.
 	ClosedMillis int64
+	// LastCommit is Header.LastCommit at that time.
+	LastCommit Attempt
 }
 
 // Buckets lists the live buckets of a shard. An id has a record in at most one of them. All lower

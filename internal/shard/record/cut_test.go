@@ -121,7 +121,7 @@ func TestSalvageCopyAbortsAnIntentWhoseShardAndHomeAreIncomplete(t *testing.T) {
 }
 
 func TestRestoredHeaderKeepsTheBucketsOfAllSources(t *testing.T) {
-	source := Header{Buckets: Buckets{OpenBucket: 9, ClosedBuckets: []ClosedBucket{{7, 500}}}}
+	source := Header{Buckets: Buckets{OpenBucket: 9, ClosedBuckets: []ClosedBucket{{Bucket: 7, ClosedMillis: 500}}}}
 	var restored Header
 	restored.AddRestoreSource(source)
 	restored.AddRestoreSource(Header{Buckets: Buckets{OpenBucket: 8}})
@@ -137,7 +137,7 @@ func TestRestoredHeaderKeepsTheBucketsOfAllSources(t *testing.T) {
 }
 
 func TestEncodingsOfVersion2AreStable(t *testing.T) {
-	header := Header{Buckets: Buckets{OpenBucket: 9, OpenedMillis: 4, IsOpenBucketEmpty: true, ClosedBuckets: []ClosedBucket{{7, 4}}}, EvidenceStartSequence: 5, EvidenceStartMillis: 6}
+	header := Header{Buckets: Buckets{OpenBucket: 9, OpenedMillis: 4, IsOpenBucketEmpty: true, ClosedBuckets: []ClosedBucket{{Bucket: 7, ClosedMillis: 4}}}, EvidenceStartSequence: 5, EvidenceStartMillis: 6}
 	checkEncoding(t, header, AppendHeader(nil, header), "020400000000000000050c0908010708", DecodeHeader)
 	intent := Intent{ID: []byte("t"), Attempt: exampleAttempt, Coordinator: 6, ClockMillis: 7, Effects: []Effect{{Kind: EffectIncrement, Key: []byte("b"), Debit: -2, Minimum: 3, Maximum: math.MaxInt64}}}
 	checkEncoding(t, intent, AppendIntent(nil, &intent), "020174010203000000060e010401620003010600", DecodeIntent)

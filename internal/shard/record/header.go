@@ -18,6 +18,7 @@ const (
 	headerIsOpenBucketEmpty
 	headerHasIDs
 	headerHasChecksum
+	headerHasCommits
 	headerFlagLimit
 )
 
@@ -48,12 +49,21 @@ type Header struct {
 	// command that added a share to it. Both are 0 without base.FeatureTransactionChecksum.
 	TransactionSum Checksum
 	ShareNumber    uint64
+	// LastCommit is the highest counted attempt whose committed record the shard has stored. RetiredCommit is
+	// ClosedBucket.LastCommit of the last retired bucket.
+	LastCommit, RetiredCommit Attempt
 }
 
 // HasStoredIDs reports whether the shard has ever stored a transaction id. Release 0.1 shows that only by
 // the start of the retention clock.
 func (h *Header) HasStoredIDs() bool {
 	return h.HasIDs || h.Retention.NextMillis != 0 || h.OpenBucket != 0
+}
+
+// HasRetired reports whether the shard, as the home of a counted attempt, has outlived its record. A bucket is
+// retired only after all earlier attempts were finalized, so TransactionSum has the terms of attempt if that committed.
+func (h *Header) HasRetired(attempt Attempt) bool {
+	return attempt.IsCounted() && attempt.Compare(h.RetiredCommit) <= 0
 }
 
 // AppendHeader appends the encoding of header to buffer.
@@ -75,6 +85,9 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	if hasChecksum {
 		flags |= headerHasChecksum
 	}
+	if header.LastCommit.IsCounted() {
+		flags |= headerHasCommits
+	}
 	hasBuckets := header.OpenBucket != 0 || header.OpenedMillis != 0 || len(header.ClosedBuckets) > 0
 	hasRetiredEvidence := header.EvidenceStartSequence != 0 || header.EvidenceStartMillis != 0
 	isLegacy := flags&^(headerHasExpiries|headerIsFenced) == 0 && !hasBuckets && !hasRetiredEvidence
@@ -92,6 +105,12 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	}
 	if hasChecksum {
 		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(header.TransactionSum)), header.ShareNumber)
+	}
+	if flags&headerHasCommits != 0 {
+		buffer = AppendAttempt(AppendAttempt(buffer, header.LastCommit), header.RetiredCommit)
+		for _, closed := range header.ClosedBuckets {
+			buffer = AppendAttempt(buffer, closed.LastCommit)
+		}
 	}
 	return buffer
 }
@@ -119,6 +138,12 @@ func DecodeHeader(data []byte) (Header, error) {
 	}
 	if flags&headerHasChecksum != 0 {
 		header.TransactionSum, header.ShareNumber = Checksum(decoder.ReadUint64()), decoder.ReadUvarint()
+	}
+	if flags&headerHasCommits != 0 {
+		header.LastCommit, header.RetiredCommit = ReadAttempt(&decoder), ReadAttempt(&decoder)
+		for index := range header.ClosedBuckets {
+			header.ClosedBuckets[index].LastCommit = ReadAttempt(&decoder)
+		}
 	}
 	return header, decoder.Err()
 }

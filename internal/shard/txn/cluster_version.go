@@ -13,5 +13,5 @@ func (c *Core) SetClusterVersionSource(getClusterVersion func() base.ClusterVers
 
 // Propose is Environment.Propose with the current command version.
 func (n *network) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
-	n.Environment.Propose(group, kv.SetCommandVersion(command), isEssential, done)
+	n.Environment.Propose(group, kv.SetNewestCommandVersion(command, n.getClusterVersion()), isEssential, done)
 }

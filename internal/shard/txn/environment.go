@@ -135,7 +135,7 @@ func (e *nodeEnvironment) finishProposal(completed *proposal) {
 }
 
 func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
-	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, runner: e.runner, done: done}
+	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential, Compress: kv.CompressCommand}, runner: e.runner, done: done}
 	e.unchargedBytes += int64(len(command))
 	if !isEssential && !e.Store.HasIntentMemory(group) {
 		added.Err = errIntentMemoryFull

@@ -171,9 +171,16 @@ func printRestore(output io.Writer, operation restore.Operation) {
 			operation.SnapshotID, operation.KeyCount, formatBytes(operation.StagedBytes), duration)
 		return
 	}
-	size := fmt.Sprintf("%d keys, %s over all replicas, in %v", operation.KeyCount, formatBytes(operation.StagedBytes), duration)
+	size := fmt.Sprintf("%s over all replicas, in %v", formatBytes(operation.StagedBytes), duration)
+	if operation.UncountedShardCount == 0 {
+		size = fmt.Sprintf("%d keys, %s", operation.KeyCount, size)
+	}
 	_, _ = fmt.Fprintf(output, "Restored snapshot %s: %s. Clients were refused for at most %v.\n",
 		operation.SnapshotID, size, operation.EndTime.Sub(operation.FenceTime).Round(time.Millisecond))
+	if operation.CheckpointReplicaCount > 0 {
+		_, _ = fmt.Fprintf(output, "%d of %d replicas came from local checkpoints, and %s were read from the repository.\n",
+			operation.CheckpointReplicaCount, operation.ShardCount*operation.ReplicaCount, formatBytes(operation.RepositoryReadBytes))
+	}
 	if salvage := operation.Salvage; salvage.Repository != "" {
 		_, _ = fmt.Fprintf(output, "The replaced contents are in the repository %s, except that %d shards can lack their last writes and %d are missing.\n",
 			salvage.Repository, salvage.StaleShardCount, salvage.MissingShardCount)

@@ -18,7 +18,7 @@ func init() { registerCommand("snapshot", newSnapshotSettingsCommand) }
 func newSnapshotSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "settings",
-		Short: "Show or change the repository, encryption, signing, timeouts and the scrub",
+		Short: "Show or change the repository, encryption, signing, timeouts, checkpoints and the scrub",
 		Long: `Show or change the snapshot settings, which are stored in the system group and apply at once.
 A setting that is not given keeps its value. Encryption and signing cannot be turned off again.
 
@@ -31,6 +31,7 @@ cluster continues there. Otherwise it starts a new series with a full copy, and 
 	holdTimeout := command.Flags().Duration("hold-timeout", 0, "time for which a member may hold writes, from 5ms to 90ms; up to doubled under load")
 	exportTimeout := command.Flags().Duration("export-timeout", 0, "time after which an unfinished export fails")
 	maxFlatFanOut := command.Flags().Int("max-flat-fan-out", 0, "largest number of members that the coordinator addresses without relays")
+	checkpointWindow := command.Flags().Duration("checkpoint-window", 0, "time for which nodes keep the local checkpoints that make a restore fast; 0 keeps none")
 	scrubInterval := command.Flags().Duration("scrub-interval", 0, "time between passes of the scrub; 0 turns it off")
 	scrubRate := command.Flags().Int64("scrub-bytes-per-second", 0, "read rate of the scrub on each node")
 	recipients := command.Flags().StringSlice("recipient", nil, "encrypt for these age public `keys`, or files of them, in place of the current ones")
@@ -53,6 +54,7 @@ cluster continues there. Otherwise it starts a new series with a full copy, and 
 			HoldTimeout:         getIfChanged(command, "hold-timeout", catalog.Duration(*holdTimeout)),
 			ExportTimeout:       getIfChanged(command, "export-timeout", catalog.Duration(*exportTimeout)),
 			MaxFlatFanOut:       getIfChanged(command, "max-flat-fan-out", *maxFlatFanOut),
+			CheckpointWindow:    getIfChanged(command, "checkpoint-window", catalog.Duration(*checkpointWindow)),
 			ScrubInterval:       getIfChanged(command, "scrub-interval", catalog.Duration(*scrubInterval)),
 			ScrubBytesPerSecond: getIfChanged(command, "scrub-bytes-per-second", *scrubRate),
 			Recipients:          getIfChanged(command, "recipient", recipientKeys),
@@ -108,6 +110,6 @@ func printSnapshotSettings(output io.Writer, settings *catalog.Settings) {
 	}
 	_, _ = fmt.Fprintf(output, "interval\t%v\nretention\t%s\nhold timeout\t%v\nexport timeout\t%v\nmax flat fan-out\t%d\n",
 		settings.Interval, describeRetention(settings.Retention), settings.HoldTimeout, settings.ExportTimeout, settings.MaxFlatFanOut)
-	_, _ = fmt.Fprintf(output, "scrub interval\t%v\nscrub rate\t%s/s\nrecipients\t%s\nallowed signers\t%s\n",
-		settings.ScrubInterval, formatBytes(settings.ScrubBytesPerSecond), formatKeys(settings.Recipients), formatKeys(settings.SigningKeys))
+	_, _ = fmt.Fprintf(output, "checkpoint window\t%v\nscrub interval\t%v\nscrub rate\t%s/s\nrecipients\t%s\nallowed signers\t%s\n",
+		settings.CheckpointWindow, settings.ScrubInterval, formatBytes(settings.ScrubBytesPerSecond), formatKeys(settings.Recipients), formatKeys(settings.SigningKeys))
 }

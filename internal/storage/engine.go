@@ -54,6 +54,7 @@ type Engine struct {
 	damage          damageState
 	sizes           atomic.Pointer[storedSizes]
 	areSizesCurrent atomic.Bool
+	sizesMutex      sync.Mutex
 
 	// ingestMutex serializes the changes of Pebble's contents, which are all ingestions.
 	ingestMutex       sync.Mutex

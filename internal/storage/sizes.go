@@ -43,6 +43,8 @@ func (n databaseNumber) getKeyspaces(file *pebble.SSTableInfo) keyspaceRange {
 // refreshSizes summarizes the sstables if they have changed. It does no I/O. The keyspaces that share a file
 // get equal parts of it.
 func (e *Engine) refreshSizes() error {
+	e.sizesMutex.Lock()
+	defer e.sizesMutex.Unlock()
 	if e.areSizesCurrent.Swap(true) {
 		return nil
 	}

@@ -44,6 +44,9 @@ type Settings struct {
 	ExportTimeout Duration `json:"export_timeout"`
 	MaxFlatFanOut int      `json:"max_flat_fan_out"`
 
+	// CheckpointWindow is how long the nodes keep local checkpoints, or 0 for none.
+	CheckpointWindow Duration `json:"checkpoint_window"`
+
 	// ScrubInterval is the time between passes of the scrub, or 0 for no scrub.
 	ScrubInterval       Duration `json:"scrub_interval"`
 	ScrubBytesPerSecond int64    `json:"scrub_bytes_per_second"`
@@ -58,6 +61,9 @@ type Settings struct {
 	ChangeTimes ChangeTimes `json:"change_times,omitzero"`
 }
 
+// DefaultCheckpointWindow is the default of Settings.CheckpointWindow.
+const DefaultCheckpointWindow = Duration(2 * time.Hour)
+
 // NewDefaultSettings returns the settings of a new cluster: hourly snapshots, none ever deleted,
 // and a day of recovery points.
 func NewDefaultSettings() Settings {
@@ -66,6 +72,7 @@ func NewDefaultSettings() Settings {
 		HoldTimeout:         Duration(barrier.DefaultHoldTimeout),
 		ExportTimeout:       Duration(6 * time.Hour),
 		MaxFlatFanOut:       barrier.DefaultMaxFlatFanOut,
+		CheckpointWindow:    DefaultCheckpointWindow,
 		ScrubInterval:       Duration(24 * time.Hour),
 		ScrubBytesPerSecond: 64 << 20,
 	}
@@ -105,6 +112,7 @@ func (s *Settings) ValidateChange(previous *Settings) error {
 		checkRange("recovery_interval", cmp.Or(s.RecoveryInterval, Duration(time.Hour)), barrier.MinHoldInterval, time.Hour),
 		checkRange("recovery_window", s.RecoveryWindow, time.Second, year),
 		checkRange("scrub_interval", cmp.Or(s.ScrubInterval, Duration(year)), time.Second, year),
+		checkRange("checkpoint_window", s.CheckpointWindow, 0, year),
 		checkRange("hold_timeout", s.HoldTimeout, 5*time.Millisecond, barrier.MaxHoldTimeout),
 		checkRange("export_timeout", s.ExportTimeout, time.Second, year))
 }

@@ -90,6 +90,8 @@ type Plan struct {
 	ReplicaCount int `json:"replica_count"`
 	// HasKeys reports whether an available shard holds a key.
 	HasKeys bool `json:"has_keys"`
+	// UsesCheckpoints is set if nodes have local checkpoints from which they may stage.
+	UsesCheckpoints bool `json:"uses_checkpoints"`
 	// UnavailableShardCount counts shards that can be neither fenced nor snapshotted.
 	UnavailableShardCount int      `json:"unavailable_shard_count"`
 	Warnings              []string `json:"warnings,omitempty"`
@@ -141,8 +143,13 @@ type Progress struct {
 	StagedPercent int `json:"staged_percent"`
 	// StagedBytes is the size of the staged records, over all replicas.
 	StagedBytes int64 `json:"staged_bytes"`
-	// KeyCount counts the staged keys of one copy.
-	KeyCount int64 `json:"key_count"`
+	// KeyCount counts the staged keys of one copy, except in UncountedShardCount large shards that came from a checkpoint.
+	KeyCount            int64 `json:"key_count"`
+	UncountedShardCount int64 `json:"uncounted_shard_count,omitempty"`
+	// RepositoryReadBytes is what all nodes have read for staging.
+	RepositoryReadBytes int64 `json:"repository_read_bytes"`
+	// CheckpointReplicaCount counts the replicas that were staged from a local checkpoint.
+	CheckpointReplicaCount int64 `json:"checkpoint_replica_count"`
 }
 
 // Summary is the section "restore" of the cluster's status, which exists while an operation runs.

@@ -34,7 +34,7 @@ func (c *Coordinator) fitLayout(ctx context.Context, layout topology.Layout, nod
 }
 
 func (s engineStorage) GetUsableBytes() int64 {
-	return max(1, computeUsableBytes(s.Engine, s.Engine.GetDiskSpace()))
+	return max(1, computeUsableBytes(s.Engine, s.Engine.GetDiskSpace())+s.Engine.GetCheckpointBytes())
 }
 
 func (r serverRepositories) MeasureSlots(ctx context.Context, location string, manifest repository.Manifest) ([]int64, error) {

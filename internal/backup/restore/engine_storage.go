@@ -38,6 +38,7 @@ func (s engineStorage) ViewGroup(id base.GroupID, read func(storage.Reader) erro
 func (s engineStorage) StartStaging(request StageRequest) Job {
 	ctx, cancel := context.WithCancel(context.Background())
 	job := &stagingJob{service: s.Service, request: request, cancel: cancel, done: make(chan struct{}), diskBytes: map[base.ShardID]int64{}}
+	job.grants.listed, job.grants.received = make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(job.done)
 		job.err = job.run(ctx)
@@ -60,11 +61,12 @@ func (j *stagingJob) GetStatus() (response StageResponse, err error) {
 			response.Failure = j.err.Error()
 			response.IsFailurePermanent = errors.Is(j.err, errNoSpace) || base.IsDiskFull(j.err) || errors.Is(j.err, base.ErrCorrupt)
 		case j.request.Generation == 0:
-			response.DiskBytes, response.UsableBytes = j.diskBytes, max(0, computeUsableBytes(j.service.Engine, j.service.Engine.GetDiskSpace()))
+			response.DiskBytes, response.UsableBytes = j.diskBytes, engineStorage{j.service}.GetUsableBytes()
 		}
 		response.IsDone = j.err == nil
 	default:
 	}
+	response.GrantedIDs = j.grants.getListedIDs()
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	response.FinishedShards = j.finishedShards
@@ -77,6 +79,7 @@ func (j *stagingJob) Cancel() {
 	j.cancel()
 	j.engineMutex.Lock()
 	defer j.engineMutex.Unlock()
+	j.checkpoint.close()
 }
 
 func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageRequest) ([]byte, error) {

@@ -85,6 +85,7 @@ type Snapshots interface {
 	ReportReadFailure(ctx context.Context, readErr error)
 	AdoptRecipients(ctx context.Context, recipients []string) error
 	CheckProtection(ctx context.Context, isEncrypted bool) error
+	IsOwnCut(ctx context.Context, location string, manifest repository.Manifest) (bool, error)
 	GetStatus(ctx context.Context) (snapshot.Status, error)
 	GetSettings(ctx context.Context) (catalog.Settings, error)
 }
@@ -98,6 +99,8 @@ type Storage interface {
 	GetAppliedIndex(group base.GroupID) (uint64, error)
 	// ViewGroup reads the applied state of the local replica, even if it is fenced.
 	ViewGroup(group base.GroupID, read func(storage.Reader) error) error
+	// ListCheckpointShards returns the shards that a local checkpoint has at about the time of target. It does no I/O.
+	ListCheckpointShards(target CheckpointTarget) []base.ShardID
 	// StartStaging returns at once. The job skips the groups that the engine already holds.
 	StartStaging(request StageRequest) Job
 	// ExportReplicas returns the exported shards in the form of repository.EncodeShards.
@@ -108,6 +111,8 @@ type Storage interface {
 type Job interface {
 	// Done returns a channel that is closed when the job has ended.
 	Done() <-chan struct{}
+	// ExchangeGrants passes on request.GrantedIDs. The result is closed once the job has something new to answer.
+	ExchangeGrants(request StageRequest) <-chan struct{}
 	// GetStatus returns an error if the job has ended because it was cancelled.
 	GetStatus() (StageResponse, error)
 	// Cancel returns once the job will never touch the engine again. The job may still be blocked

@@ -75,8 +75,12 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	if err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
+	target, err := c.findCheckpointTarget(ctx, request, manifest)
+	if err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
 	current := c.term.GetTopology()
-	found := c.queryShards(ctx, ShardQueryRequest{Generation: current.Generation}, inspectTimeout, func(found *shardQueryResult) bool {
+	found := c.queryShards(ctx, ShardQueryRequest{Generation: current.Generation, CheckpointTarget: target}, inspectTimeout, func(found *shardQueryResult) bool {
 		return (found.hasKeys && !request.Replace) || (found.isEveryShardSeen() && found.isEveryNodeTried())
 	})
 	// A coordinator that is cut off would find every shard unavailable.
@@ -111,7 +115,9 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))
 	}
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
-	if err := c.fitLayout(ctx, layout, nodes, found.usableBytes, request.Repository, manifest); err != nil {
+	if plan.UsesCheckpoints = len(found.checkpointShards) > 0; plan.UsesCheckpoints {
+		layout = placement.PreferLocalCopies(layout, nodes, found.listCheckpointHolders(current))
+	} else if err := c.fitLayout(ctx, layout, nodes, found.usableBytes, request.Repository, manifest); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
 	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}, nil

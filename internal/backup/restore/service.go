@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +73,8 @@ type Service struct {
 	core *Core
 	// installations is notified after a shard is staged.
 	installations syncutil.Notifier
+	// checkpointSource is that of the current job, or nil.
+	checkpointSource atomic.Pointer[checkpointSource]
 }
 
 // NewService registers the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -91,6 +94,7 @@ func NewService(config Config) *Service {
 	})
 	system.HandleFromMember(s.Transport, stageMethod, s.core.HandleStage)
 	system.HandleFromMember(s.Transport, shardQueryMethod, s.core.HandleShardQuery)
+	system.HandleFromMember(s.Transport, cutQueryMethod, s.handleCutQuery)
 	system.HandleFromMember(s.Transport, locateMethod, s.core.HandleLocate)
 	system.HandleFromMember(s.Transport, salvageMethod, s.core.HandleSalvage)
 	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })

@@ -34,6 +34,8 @@ type ShardQueryRequest struct {
 	Action     shardQueryAction
 	Generation base.Generation
 	Epoch      uint64
+	// CheckpointTarget, unless nil, asks for ShardQueryResponse.CheckpointShards.
+	CheckpointTarget *CheckpointTarget `json:",omitempty"`
 }
 
 // ShardQueryResponse answers a ShardQueryRequest.
@@ -43,6 +45,8 @@ type ShardQueryResponse struct {
 	// Shards lists the shards on which the action succeeded.
 	Shards  []base.ShardID
 	HasKeys bool
+	// CheckpointShards is the result of Storage.ListCheckpointShards.
+	CheckpointShards []base.ShardID `json:",omitempty"`
 	// UsableBytes is that of Storage.
 	UsableBytes int64 `json:",omitempty"`
 }
@@ -58,6 +62,8 @@ type shardQueryResult struct {
 	isResponsive map[base.NodeID]bool
 	usableBytes  map[base.NodeID]int64
 	nodes        []*topology.Node
+	// checkpointShards has the nodes that have reported any.
+	checkpointShards map[base.NodeID][]base.ShardID
 }
 
 func (s *shardQueryResult) isEveryShardSeen() bool { return s.unseenCount == 0 }
@@ -90,7 +96,10 @@ func (s *shardQueryResult) findUnseenShard(ignored []base.ShardID) base.ShardID 
 	return 0
 }
 
-func (s *shardQueryResult) addResponse(response ShardQueryResponse) {
+func (s *shardQueryResult) addResponse(node base.NodeID, response ShardQueryResponse) {
+	if len(response.CheckpointShards) > 0 {
+		s.checkpointShards[node] = response.CheckpointShards
+	}
 	s.hasKeys = s.hasKeys || response.HasKeys
 	for _, shard := range response.Shards {
 		if index := int(shard) - 1; index >= 0 && index < len(s.isSeen) && !s.isSeen[index] {
@@ -105,6 +114,7 @@ func (s *shardQueryResult) addResponse(response ShardQueryResponse) {
 func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest, timeout time.Duration, isDone func(*shardQueryResult) bool) *shardQueryResult {
 	shardCount := c.term.GetTopology().GetShardCount()
 	found := &shardQueryResult{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}, usableBytes: map[base.NodeID]int64{}}
+	found.checkpointShards = map[base.NodeID][]base.ShardID{}
 	for {
 		unseenCount := found.unseenCount
 		c.continueQuery(ctx, request, timeout, found, isDone)
@@ -133,7 +143,7 @@ func (c *Coordinator) continueQuery(ctx context.Context, request ShardQueryReque
 				if err != nil || response.Generation >= request.Generation {
 					found.isResponsive[node.ID], found.usableBytes[node.ID] = err == nil, response.UsableBytes
 				}
-				found.addResponse(response)
+				found.addResponse(node.ID, response)
 				if isDone(found) {
 					finish()
 				}
@@ -159,6 +169,9 @@ func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) 
 	}
 	if request.Action == actionPing {
 		return response, nil
+	}
+	if request.CheckpointTarget != nil {
+		response.CheckpointShards = c.Storage.ListCheckpointShards(*request.CheckpointTarget)
 	}
 	var mutex sync.Mutex
 	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {

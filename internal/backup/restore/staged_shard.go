@@ -24,13 +24,19 @@ type stagedShard struct {
 	counts StagingCounts
 }
 
+func (j *stagingJob) newStagedShard(assigned AssignedShard) *stagedShard {
+	shard := &stagedShard{job: j, group: base.NewGroupID(j.request.Generation, assigned.ID), countsKeys: assigned.Source == 0}
+	shard.start, shard.end = base.GetSlotRange(assigned.ID, j.request.ShardCount)
+	return shard
+}
+
 // runAttempt takes back the progress of an attempt that fails.
 func (s *stagedShard) runAttempt(attempt func() error) error {
 	s.job.addToCount(&s.job.activeCount, 1)
 	defer s.job.addToCount(&s.job.activeCount, -1)
 	err := attempt()
 	if err != nil {
-		s.addCounts(StagingCounts{-s.counts.SlotCount, -s.counts.ByteCount, -s.counts.KeyCount})
+		s.addCounts(StagingCounts{SlotCount: -s.counts.SlotCount, ByteCount: -s.counts.ByteCount, KeyCount: -s.counts.KeyCount})
 	}
 	return err
 }
@@ -48,6 +54,8 @@ func (s *stagedShard) addCounts(added StagingCounts) {
 		counts.SlotCount += added.SlotCount
 		counts.ByteCount += added.ByteCount
 		counts.KeyCount += added.KeyCount
+		counts.ClonedCount += added.ClonedCount
+		counts.UncountedShardCount += added.UncountedShardCount
 	}
 }
 
@@ -151,8 +159,8 @@ func (s *stagedShard) estimateDiskBytes(chunk []byte) {
 	s.job.diskBytes[s.group.Shard()] += diskBytes
 }
 
-// recountGroup counts a group that was staged earlier, which also checks its files.
-func (s *stagedShard) recountGroup(ctx context.Context) error {
+// recountGroup counts a group that was staged earlier, which also checks its files. pacer may be nil.
+func (s *stagedShard) recountGroup(ctx context.Context, pacer *pace.Pacer) error {
 	pin, err := s.job.service.Engine.Pin([]base.GroupID{s.group})
 	if err != nil {
 		return err
@@ -162,7 +170,7 @@ func (s *stagedShard) recountGroup(ctx context.Context) error {
 	defer counter.publishCounts(s.end)
 	return pin.OpenState(s.group)(ctx, func(record base.Record) error {
 		if counter.addRecord(record.Key, record.Value) {
-			return s.job.getPacer().WaitForBytes(ctx, pace.PriorityRedundancy, chunkBytes)
+			return pacer.WaitForBytes(ctx, pace.PriorityRedundancy, chunkBytes)
 		}
 		return nil
 	})

@@ -36,10 +36,16 @@ type StageRequest struct {
 	Revision int `json:",omitempty"`
 	// TransactionChecksum is that of the Plan.
 	TransactionChecksum *record.Checksum `json:",omitempty"`
+	// UsesCheckpoints is that of the Plan. The job then waits for GrantedIDs, the listed ids whose homes are Shards.
+	UsesCheckpoints bool    `json:",omitempty"`
+	GrantedIDs      *IDList `json:",omitempty"`
 }
 
-// StagingCounts measures what a node has staged. KeyCount covers only the shards without a Source.
-type StagingCounts struct{ SlotCount, ByteCount, KeyCount int64 }
+// StagingCounts measures what a node has staged. KeyCount and UncountedShardCount cover only the shards without a Source.
+type StagingCounts struct {
+	SlotCount, ByteCount, KeyCount              int64
+	ReadBytes, ClonedCount, UncountedShardCount int64 `json:",omitempty"`
+}
 
 // StageResponse is the progress of a Job.
 type StageResponse struct {
@@ -47,6 +53,8 @@ type StageResponse struct {
 	IsDone bool
 	// FinishedShards lists the staged shards that have no Source.
 	FinishedShards []base.ShardID `json:",omitempty"`
+	// GrantedIDs lists the ids for which the shards without a Source have a grant. It is nil until they are known.
+	GrantedIDs *IDList `json:",omitempty"`
 	// IsWaiting is set while the job only waits for its sources.
 	IsWaiting bool `json:",omitempty"`
 	// Failure is final for the operation. If it is permanent, the staged shards are not worth keeping.
@@ -77,7 +85,7 @@ func (c *Core) HandleStage(ctx context.Context, request StageRequest) (StageResp
 	if err != nil {
 		return StageResponse{}, err
 	}
-	waitAtMost(ctx, c, waitDuration, job.Done())
+	waitAtMost(ctx, c, waitDuration, job.Done(), job.ExchangeGrants(request))
 	return job.GetStatus()
 }
 

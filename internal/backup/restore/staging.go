@@ -67,14 +67,15 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 	var slotCount int64
 	var progress Progress
 	shardsByNode, responses := listShardsByNode(layout), map[base.NodeID]StageResponse{}
+	grants := newGrantCollector(slices.Collect(maps.Keys(shardsByNode)))
 	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
 		request := StageRequest{
 			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: revision,
-			TransactionChecksum: operation.TransactionChecksum,
+			TransactionChecksum: operation.TransactionChecksum, UsesCheckpoints: operation.UsesCheckpoints,
 		}
 		var staged StageResponse
-		err := c.followStaging(ctx, node, request, func(response StageResponse) {
+		err := c.followStaging(ctx, node, request, grants, func(response StageResponse) {
 			staged = response
 			c.uploadBases(ctx, operation, node, staged)
 			mutex.Lock()
@@ -83,6 +84,9 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 			slotCount += response.SlotCount - last.SlotCount
 			progress.StagedBytes += response.ByteCount - last.ByteCount
 			progress.KeyCount += response.KeyCount - last.KeyCount
+			progress.UncountedShardCount += response.UncountedShardCount - last.UncountedShardCount
+			progress.RepositoryReadBytes += response.ReadBytes - last.ReadBytes
+			progress.CheckpointReplicaCount += response.ClonedCount - last.ClonedCount
 			progress.StagedPercent = int(100 * slotCount / int64(base.SlotCount*operation.ReplicaCount))
 			responses[node] = response
 			c.setProgress(operation.ID, progress)
@@ -115,7 +119,7 @@ func checkSpace(layout topology.Layout, responses map[base.NodeID]StageResponse)
 	return nil
 }
 
-func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, request StageRequest, onProgress func(StageResponse)) error {
+func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, request StageRequest, grants *grantCollector, onProgress func(StageResponse)) error {
 	var stored stagingDelays
 	document, isFound, err := c.term.Get(formatDelaysKey(node))
 	if isFound && err == nil {
@@ -125,9 +129,7 @@ func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, reque
 		if listed := c.term.GetTopology().GetNode(node); listed == nil || listed.IsDown && listed.Mode.IsLeaving() {
 			return lostNodeError{fmt.Errorf("node %d has left the cluster or lost its disk", node), node}
 		}
-		callContext, cancel := c.WithTimeout(ctx, callTimeout)
-		response, callErr := c.Peers.Stage(callContext, node, request)
-		cancel()
+		response, callErr := c.pollStaging(ctx, node, request, grants)
 		// A longer gap means that this node was frozen.
 		elapsed := min(c.GetElapsed()-checkTime, callTimeout+retryDelay)
 		checkTime, delays.Silence, delays.Stall = c.GetElapsed(), delays.Silence+elapsed, delays.Stall+elapsed
@@ -158,6 +160,19 @@ func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, reque
 		}
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// pollStaging calls node once. If node then waits for the granted ids of others, so does this call, for a short time.
+func (c *Coordinator) pollStaging(ctx context.Context, node base.NodeID, request StageRequest, grants *grantCollector) (StageResponse, error) {
+	ctx, cancel := c.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request.GrantedIDs = grants.selectIDs(request.Shards)
+	response, err := c.Peers.Stage(ctx, node, request)
+	if err == nil && response.GrantedIDs != nil && request.GrantedIDs == nil {
+		grants.addListing(node, response.GrantedIDs, request.ShardCount)
+		waitAtMost(ctx, c, waitDuration, grants.collected)
+	}
+	return response, err
 }
 
 func (c *Coordinator) storeDelays(operationID uint64, node base.NodeID, delays stagingDelays) error {

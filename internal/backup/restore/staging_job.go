@@ -51,6 +51,12 @@ type stagingJob struct {
 	// engineMutex is held for reading while a shard uses the engine.
 	engineMutex sync.RWMutex
 
+	// checkpoint is nil without StageRequest.UsesCheckpoints. It answers other nodes until Cancel.
+	checkpoint *checkpointSource
+	grants     grantExchange
+	// clonedShards were staged from checkpoint.
+	clonedShards []base.ShardID
+
 	snapshot *contents.Snapshot
 	// maxPartCount is the number of slot ranges of one shard that are read at once.
 	maxPartCount int
@@ -74,7 +80,7 @@ type stagingJob struct {
 func (j *stagingJob) getPacer() *pace.Pacer { return j.service.selectPacer(j.request.IsPaced) }
 
 func (j *stagingJob) run(ctx context.Context) error {
-	source, err := repository.Open(ctx, j.request.Repository, j.service.Keys)
+	source, err := j.openRepository(ctx)
 	if err != nil {
 		return err
 	}
@@ -85,6 +91,9 @@ func (j *stagingJob) run(ctx context.Context) error {
 		return fmt.Errorf("read repository %s: %w", j.request.Repository, err)
 	}
 	storedGroups, err := j.listStagedGroups(ctx)
+	if err == nil && j.request.UsesCheckpoints {
+		storedGroups, err = j.cloneCheckpoint(ctx, snapshot, storedGroups)
+	}
 	if err != nil {
 		return err
 	}
@@ -152,13 +161,14 @@ func (j *stagingJob) listStagedGroups(ctx context.Context) ([]base.GroupID, erro
 func (j *stagingJob) stageShard(ctx context.Context, assigned AssignedShard, isStaged bool) error {
 	j.engineMutex.RLock()
 	defer j.engineMutex.RUnlock()
-	shard := &stagedShard{job: j, group: base.NewGroupID(j.request.Generation, assigned.ID), countsKeys: assigned.Source == 0}
-	shard.start, shard.end = base.GetSlotRange(assigned.ID, j.request.ShardCount)
+	shard := j.newStagedShard(assigned)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case slices.Contains(j.clonedShards, assigned.ID):
+		return nil
 	case isStaged:
-		return shard.runAttempt(func() error { return shard.recountGroup(ctx) })
+		return shard.runAttempt(func() error { return shard.recountGroup(ctx, j.getPacer()) })
 	case assigned.Source == 0:
 	case j.request.Generation == 0:
 		shard.addCounts(StagingCounts{SlotCount: int64(shard.end - shard.start)})
@@ -170,14 +180,19 @@ func (j *stagingJob) stageShard(ctx context.Context, assigned AssignedShard, isS
 		}
 		j.service.Logger.Warn("reading a shard from the repository instead of a peer", "group", shard.group.String(), "error", err)
 	}
+	return j.retryRead(ctx, assigned.ID, func() error { return shard.runAttempt(func() error { return shard.readRepository(ctx) }) })
+}
+
+// retryRead repeats read, which concerns the shard id, after a sourceError that may pass.
+func (j *stagingJob) retryRead(ctx context.Context, id base.ShardID, read func() error) error {
 	for delay := retryDelay; ; delay *= 2 {
-		err := shard.runAttempt(func() error { return shard.readRepository(ctx) })
+		err := read()
 		_, isSourceErr := errors.AsType[sourceError](err)
 		isFinal := errors.Is(err, base.ErrCorrupt) || errors.Is(err, base.ErrUnknownVersion) || errors.Is(err, repository.ErrWrongKey)
 		if !isSourceErr || isFinal || delay > maxReadRetryDelay || syncutil.Sleep(ctx, delay) != nil {
 			return err
 		}
-		j.service.Logger.Warn("reading a shard again", "group", shard.group.String(), "error", err)
+		j.service.Logger.Warn("reading a shard again", "group", base.NewGroupID(j.request.Generation, id).String(), "error", err)
 	}
 }
 

@@ -60,6 +60,7 @@ func decodeCatalog(documents []system.Document) (result catalog.Catalog, err err
 	for _, document := range documents {
 		switch {
 		case document.Key == headerKey:
+			header.Settings.CheckpointWindow = catalog.DefaultCheckpointWindow // Earlier releases store none.
 			encodedHeader, err = document.Value, json.Unmarshal(document.Value, &header)
 		case document.Key == indexesKey:
 			err = json.Unmarshal(document.Value, &result.DecidedIndexes)
@@ -112,6 +113,7 @@ func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) 
 	if next.Repository != system.GetTopology().RepositoryURL {
 		update.RepositoryURL = next.Repository
 	}
+	publishCheckpointWindow(&update, system.GetTopology(), next.Settings.CheckpointWindow)
 	return system.Update(update)
 }
 

@@ -369,6 +369,7 @@ func (c *coordinator) getStatus() Status {
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
 		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
 		CatchUp: catchUp, NodesWithoutIdentity: nodesWithoutIdentity, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
+	status.EarliestCheckpointTime = c.getEarliestCheckpointTime()
 	if stored.Repository == "" {
 		status.Interval, status.RecoveryInterval = 0, 0
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -144,6 +145,9 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 	}) {
 		return catalog.Settings{}, admin.Errorf(admin.ErrInvalid, "signing_keys must be Ed25519 public keys of %d bytes in base64", ed25519.PublicKeySize)
 	}
+	if change.CheckpointWindow != nil && !c.system.GetTopology().ClusterVersion.Supports(base.FeatureCheckpoints) {
+		return catalog.Settings{}, admin.Errorf(admin.ErrConflict, "checkpoint_window needs `stillpoint upgrade finalize`, before which the nodes keep no checkpoints")
+	}
 	if change.Repository != nil {
 		previous := c.getHeader().Settings
 		settings := previous
@@ -170,6 +174,7 @@ func (c *coordinator) isChangeRecorded(change SettingsChange) bool {
 		return false
 	}
 	change.Repository, change.HoldTimeout, change.ExportTimeout, change.MaxFlatFanOut, change.ScrubInterval, change.ScrubBytesPerSecond = nil, nil, nil, nil, nil, nil
+	change.CheckpointWindow = nil
 	isPolicy := func(event repository.Event) bool { return event.Kind == repository.EventPolicy }
 	return change == SettingsChange{} || !slices.ContainsFunc(listUnpublishedEvents(new(c.getHeader())), isPolicy)
 }
@@ -185,6 +190,7 @@ func (c *SettingsChange) apply(settings *catalog.Settings) {
 	assignIfSet(&settings.HoldTimeout, c.HoldTimeout)
 	assignIfSet(&settings.ExportTimeout, c.ExportTimeout)
 	assignIfSet(&settings.MaxFlatFanOut, c.MaxFlatFanOut)
+	assignIfSet(&settings.CheckpointWindow, c.CheckpointWindow)
 	assignIfSet(&settings.ScrubInterval, c.ScrubInterval)
 	assignIfSet(&settings.ScrubBytesPerSecond, c.ScrubBytesPerSecond)
 	assignIfSet(&settings.Recipients, c.Recipients)

@@ -139,6 +139,8 @@ type Status struct {
 	RecoveryWindow    catalog.Duration `json:"recovery_window"`
 	EarliestPointTime time.Time        `json:"earliest_point_time,omitzero"`
 	LatestPointTime   time.Time        `json:"latest_point_time,omitzero"`
+	// EarliestCheckpointTime is the time from which a restore can start from local checkpoints.
+	EarliestCheckpointTime time.Time `json:"earliest_checkpoint_time,omitzero"`
 	// DamagedPoints lists the periods whose recovery points cannot be restored.
 	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
 	// CoveredTime is the last time at which the cluster had the contents of its newest recovery point.
@@ -166,6 +168,7 @@ type SettingsChange struct {
 	HoldTimeout         *catalog.Duration `json:"hold_timeout,omitempty"`
 	ExportTimeout       *catalog.Duration `json:"export_timeout,omitempty"`
 	MaxFlatFanOut       *int              `json:"max_flat_fan_out,omitempty"`
+	CheckpointWindow    *catalog.Duration `json:"checkpoint_window,omitempty"`
 	ScrubInterval       *catalog.Duration `json:"scrub_interval,omitempty"`
 	ScrubBytesPerSecond *int64            `json:"scrub_bytes_per_second,omitempty"`
 	Recipients          *[]string         `json:"recipients,omitempty"`
@@ -224,6 +227,8 @@ type ScrubReport struct {
 	// RepairedIDs lists those that were damaged, and that this pass found intact.
 	RepairedIDs []string `json:"repaired_ids,omitempty"`
 	PointCount  int      `json:"point_count"`
+	// EarliestCheckpointTime is the time from which a restore can start from local checkpoints.
+	EarliestCheckpointTime time.Time `json:"earliest_checkpoint_time,omitzero"`
 	// DamagedPoints lists the periods whose recovery points this pass took out of the window.
 	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
 	// DamagedIDs and AllDamagedPoints also have what was known before this pass, and is still damaged.

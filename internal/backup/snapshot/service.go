@@ -76,6 +76,8 @@ type Service struct {
 	hasPieceCheckTimedOut atomic.Bool
 	// pointCheckTime is the getMonotonicTime from which the next recovery point is checked.
 	pointCheckTime atomic.Int64
+	// checkpointReports has the last checkpointReport of each node.
+	checkpointReports sync.Map
 	// lastStaged is nil once its publication has been tried.
 	lastStaged atomic.Pointer[stagedStatement]
 
@@ -102,11 +104,13 @@ func NewService(config Config) *Service {
 	handleMethod(s, startMergeMethod, s.startMerge)
 	handleMethod(s, pollMergeMethod, s.pollMerge)
 	handleMethod(s, floorsMethod, s.listChangeFloors)
+	handleMethod(s, checkpointsMethod, s.recordCheckpoints)
 	handleMethod(s, scrubMethod, s.scrubPieces)
 	handleMethod(s, listRecipientsMethod, s.listRecipients)
 	handleMethod(s, probeMethod, s.answerProbe)
 	handleMethod(s, checkAccessMethod, s.checkAccess)
 	s.routines.Go(s.followChangeFloors)
+	s.routines.Go(s.followCheckpointPolicy)
 	config.Member.RunAsCoordinator(s.runCoordinator)
 	return s
 }

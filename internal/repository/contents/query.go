@@ -64,6 +64,11 @@ func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shar
 	if err != nil {
 		return nil, err
 	}
+	return listStoredRecords(shard, recordsByKey)
+}
+
+// listStoredRecords returns the records in key order, with the clock that shard has in its cut.
+func listStoredRecords(shard repository.Shard, recordsByKey shardRecords) ([]StoredRecord, error) {
 	records := make([]StoredRecord, 0, len(recordsByKey))
 	for _, key := range slices.Sorted(maps.Keys(recordsByKey)) {
 		stored := StoredRecord{record.Kind(key[record.PrefixLength-1]), recordsByKey[key]}

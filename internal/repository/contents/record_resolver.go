@@ -35,7 +35,14 @@ func (r *recordResolver) moveTo(recordKey []byte) {
 // resolve decodes the record at r.recordKey and applies the effects on it. stored is at that record, or is
 // nil if no piece has it. It reports whether the record exists afterwards.
 func (r *recordResolver) resolve(stored *chainIterator) (exists bool, err error) {
-	isStored := stored != nil && !stored.IsTombstone()
+	if stored == nil || stored.IsTombstone() {
+		return r.resolveValue(nil, false)
+	}
+	return r.resolveValue(stored.Value(), true)
+}
+
+// resolveValue is resolve for a record that has the value data if isStored.
+func (r *recordResolver) resolveValue(data []byte, isStored bool) (exists bool, err error) {
 	var name []byte
 	r.slot, r.kind, name, err = record.ParseKey(r.recordKey)
 	if err != nil {
@@ -46,7 +53,7 @@ func (r *recordResolver) resolve(stored *chainIterator) (exists bool, err error)
 		if r.slot >= r.slots.end || r.kind.IsShardLevel() || base.ComputeSlot(name) != r.slot {
 			return false, fmt.Errorf("a record of kind %d does not belong in slot %d of this shard: %w", r.kind, r.slot, base.ErrCorrupt)
 		}
-		r.recordValue = stored.Value()
+		r.recordValue = data
 		if r.kind.IsTransaction() {
 			return r.resolveTransaction()
 		}

@@ -97,6 +97,13 @@ func (j *stagingJob) Done() <-chan struct{}                     { return j.done 
 func (j *stagingJob) GetStatus() (restore.StageResponse, error) { return j.response, j.err }
 func (j *stagingJob) Cancel()                                   { j.cancel() }
 
+// The simulated nodes have no checkpoints. The whole-node simulation covers those.
+func (*stagingJob) ExchangeGrants(restore.StageRequest) <-chan struct{}          { return nil }
+func (restoreNode) ListCheckpointShards(restore.CheckpointTarget) []base.ShardID { return nil }
+func (restoreNode) IsOwnCut(context.Context, string, productionrepository.Manifest) (bool, error) {
+	return false, nil
+}
+
 func (n restoreNode) StartStaging(request restore.StageRequest) restore.Job {
 	ctx, cancel := context.WithCancel(context.Background())
 	job := &stagingJob{cancel: cancel, done: make(chan struct{})}

@@ -1,0 +1,35 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/lirawell/stillpoint/internal/base/memory"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+// openRepository returns the source of the job, whose reads count toward StagingCounts.ReadBytes.
+func (j *stagingJob) openRepository(ctx context.Context) (*repository.Repository, error) {
+	options, openDriver := j.service.Keys, j.service.Keys.OpenDriver
+	if openDriver == nil {
+		openDriver = driver.OpenWithAccount
+	}
+	options.OpenDriver = func(ctx context.Context, location string, account *memory.Account) (driver.Driver, error) {
+		store, err := openDriver(ctx, location, account)
+		return countingDriver{store, j}, err
+	}
+	return repository.Open(ctx, j.request.Repository, options)
+}
+
+type countingDriver struct {
+	driver.Driver
+	job *stagingJob
+}
+
+func (c countingDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	count, err := c.Driver.ReadAt(ctx, name, buffer, offset)
+	c.job.mutex.Lock()
+	defer c.job.mutex.Unlock()
+	c.job.counts.ReadBytes += int64(count)
+	return count, err
+}

@@ -1,0 +1,122 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+const (
+	// checkpointWindowKey gives every node Settings.CheckpointWindow. It is absent until that first differs from the default.
+	checkpointWindowKey = system.SharedPrefix + "checkpoint-window"
+	// A node delays each checkpoint by up to checkpointDelayPerNode times the node count, at most maxCheckpointDelay.
+	checkpointDelayPerNode = 300 * time.Millisecond
+	maxCheckpointDelay     = 2 * time.Minute
+)
+
+// checkpointsMethod returns the number of the catalog's last attempt.
+var checkpointsMethod = transport.Method[checkpointReport, uint64]{Name: "snapshot.checkpoints"}
+
+// checkpointReport is what a node tells the coordinator whenever it changes.
+type checkpointReport struct {
+	Node            base.NodeID
+	CoordinatorTerm uint64
+	HasShards       bool
+	// EarliestMillis is the Unix time of the node's oldest checkpoint, rounded up, or 0.
+	EarliestMillis int64
+}
+
+func readCheckpointWindow(current *topology.Topology) (window catalog.Duration) {
+	if value := current.Documents[checkpointWindowKey]; value == nil || window.UnmarshalText(value) != nil {
+		return catalog.DefaultCheckpointWindow
+	}
+	return window
+}
+
+func publishCheckpointWindow(update *system.Update, current *topology.Topology, window catalog.Duration) {
+	if window != readCheckpointWindow(current) {
+		update.Puts = append(update.Puts, system.Put{Key: checkpointWindowKey, Value: []byte(window.String())})
+	}
+}
+
+// followCheckpointPolicy passes the window and the generation to the engine, and reports its checkpoints. Their
+// storage.Checkpoint.Epoch is the coordinator's first answer, so every cut with a higher number follows the start of this process.
+func (s *Service) followCheckpointPolicy() {
+	var epoch *uint64
+	var reported checkpointReport
+	for syncutil.Sleep(s.ctx, time.Second) == nil {
+		current := s.config.Member.GetTopology()
+		if !current.ClusterVersion.Supports(base.FeatureCheckpoints) {
+			continue
+		}
+		coordinatorID, term := current.GetCoordinator()
+		if report := s.describeCheckpoints(term); report != reported {
+			if lastNumber, err := callNode(s.ctx, s, checkpointsMethod, coordinatorID, report); err == nil {
+				reported, epoch = report, cmp.Or(epoch, &lastNumber)
+			}
+		}
+		if epoch == nil {
+			continue
+		}
+		policy := storage.CheckpointPolicy{Generation: current.Generation, Epoch: *epoch, MaxDelay: min(checkpointDelayPerNode*time.Duration(len(current.Nodes)), maxCheckpointDelay)}
+		if current.RepositoryURL != "" { // Only a cut makes a checkpoint usable.
+			policy.Window = time.Duration(readCheckpointWindow(current))
+		}
+		s.config.Engine.SetCheckpointPolicy(policy)
+	}
+}
+
+func (s *Service) describeCheckpoints(coordinatorTerm uint64) checkpointReport {
+	groups, _ := s.config.Engine.ListGroups()
+	report := checkpointReport{Node: s.member.id, CoordinatorTerm: coordinatorTerm, HasShards: len(groups) > 0 && groups[len(groups)-1] != base.SystemGroup}
+	if checkpoints := s.config.Engine.ListCheckpoints(); len(checkpoints) > 0 {
+		report.EarliestMillis = checkpoints[0].Time.UnixMilli() + 1
+	}
+	return report
+}
+
+func (s *Service) recordCheckpoints(ctx context.Context, report checkpointReport) (uint64, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) (uint64, error) {
+		c.checkpointReports.Store(report.Node, report)
+		return c.getHeader().LastNumber, c.system.Confirm()
+	})
+}
+
+// getEarliestCheckpointTime returns the time from which every running node with a shard has a checkpoint, or zero.
+func (c *coordinator) getEarliestCheckpointTime() time.Time {
+	var earliestMillis int64
+	current := c.system.GetTopology()
+	for _, node := range current.Nodes {
+		stored, _ := c.checkpointReports.Load(node.ID)
+		report, _ := stored.(checkpointReport)
+		switch isCurrent := report.CoordinatorTerm == current.GetLeaderTerm(topology.SystemShard); {
+		case node.IsDown || isCurrent && !report.HasShards:
+		case !isCurrent || report.EarliestMillis == 0:
+			return time.Time{}
+		default:
+			earliestMillis = max(earliestMillis, report.EarliestMillis)
+		}
+	}
+	if earliestMillis == 0 || readCheckpointWindow(current) == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(earliestMillis).UTC()
+}
+
+// IsOwnCut reports whether this cluster, in the history that its disks have now, has published manifest at location.
+// It works only on the coordinator.
+func (s *Service) IsOwnCut(ctx context.Context, location string, manifest repository.Manifest) (bool, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) (bool, error) {
+		header := c.getHeader()
+		return location == header.Repository && manifest.GetSeries() == header.Series && manifest.SequenceNumber <= header.Head.Number, nil
+	})
+}

@@ -1,5 +1,7 @@
 # Leaderships by load
 
+[Placement by load](placement-by-load.md) has since replaced the flag for hot shards.
+
 ## Problem
 
 A transfer visits 2.25 leaders on average, so one slow node among 200 delays over 1% of all transfers. The balancer gave every node the same

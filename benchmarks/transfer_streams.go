@@ -48,12 +48,22 @@ func (m *transferMix) appendTransfer(buffer []byte, idPrefix string, number uint
 	} else if draw < m.merchantCreditFraction+m.merchantDebitFraction {
 		payer = merchantKey
 	}
-	suffix := strconv.FormatUint(number, 10)
+	var journalKey [64]byte
+	key := strconv.AppendUint(append(append(journalKey[:0], "j:"...), idPrefix...), number, 10)
+	id := key[len("j:"):]
 	if m.isPlain {
-		return resp.AppendCommand(buffer, "SET", idPrefix+suffix, payee), payer, payee
+		return appendArguments(resp.AppendBulkString(append(buffer, "*3\r\n$3\r\nSET\r\n"...), id), payee), payer, payee
 	}
-	return resp.AppendCommand(buffer, "TXN", idPrefix+suffix, "IFGE", payer, "-1000000000", "INCRBY", payer, "-1",
-		"SET", "j:"+idPrefix+suffix, payee, "INCRBY", payee, "1"), payer, payee
+	buffer = resp.AppendBulkString(append(buffer, "*14\r\n$3\r\nTXN\r\n"...), id)
+	buffer = resp.AppendBulkString(appendArguments(buffer, "IFGE", payer, "-1000000000", "INCRBY", payer, "-1", "SET"), key)
+	return appendArguments(buffer, payee, "INCRBY", payee, "1"), payer, payee
+}
+
+func appendArguments(buffer []byte, arguments ...string) []byte {
+	for _, argument := range arguments {
+		buffer = resp.AppendBulkString(buffer, argument)
+	}
+	return buffer
 }
 
 // newStreams returns connectionCount streams to each of addresses, which together have rateFraction.

@@ -2,6 +2,7 @@ package pace
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,9 @@ import (
 
 // ErrOverloaded means that a write was refused before it had any effect.
 var ErrOverloaded = errors.New("the shard has more writes in progress than it can serve in time")
+
+// ErrShareExceeded is the ErrOverloaded of a client that has more than its share of an overloaded node in progress.
+var ErrShareExceeded = fmt.Errorf("%w", ErrOverloaded)
 
 const (
 	// TransferCost is the cost of a small transaction. That of a small plain write is 1.
@@ -55,6 +59,9 @@ var (
 		Help: "Times that a connection waited because a node or a shard was at its limit of writes in progress.",
 	})
 )
+
+// CountRefusals records writes that were refused together with one that got ErrShareExceeded.
+func CountRefusals(writeCount int) { refusedWritesCounter.Add(float64(writeCount)) }
 
 // ComputeWriteCost returns the cost of a write with operationCount operations and byteCount bytes of arguments.
 func ComputeWriteCost(operationCount, byteCount int) int {
@@ -97,7 +104,9 @@ type AdmissionController struct {
 	delayEndTime time.Duration
 	// lightClientEndTime is limitRetention after the last write of a client that does not wait while others do.
 	lightClientEndTime time.Duration
-	contention         contention
+	// clientBacklogEndTime is the latest backlogEndTime of any Client.
+	clientBacklogEndTime time.Duration
+	contention           contention
 }
 
 func newAdmissionController(observeWrite func(time.Duration)) *AdmissionController {

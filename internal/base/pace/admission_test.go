@@ -19,12 +19,12 @@ func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
 				load.rate = 3 * resource.capacity
 				n.runFor(4 * time.Second)
 				n.runFor(5 * time.Second)
-				maxDelay := AdmissionTimeout + max(5*resource.baseDelay/2, 100*time.Millisecond)
+				maxDelay := pipelineTimeout + max(5*resource.baseDelay/2, 100*time.Millisecond)
 				if len(load.delays) < resource.capacity*5000*95/100 || load.getP99() > maxDelay {
 					t.Errorf("served %d in 5 s at a p99 of %v, expected 95%% of the capacity within %v", len(load.delays), load.getP99(), maxDelay)
 				}
-				if load.maxRefusalDelay != AdmissionTimeout || !n.pacer.GetAdmission().IsSaturated() {
-					t.Errorf("slowest refusal = %v, expected %v on a saturated node", load.maxRefusalDelay, AdmissionTimeout)
+				if load.maxRefusalDelay != pipelineTimeout || !n.pacer.GetAdmission().IsSaturated() {
+					t.Errorf("slowest refusal = %v, expected %v on a saturated node", load.maxRefusalDelay, pipelineTimeout)
 				}
 				load.rate = resource.capacity * 4 / 5
 				n.runFor(time.Second)
@@ -118,15 +118,15 @@ func TestClosedGateCausesNoRefusal(t *testing.T) {
 	for _, isGateReported := range []bool{true, false} {
 		runNodeModel(t, func(t *testing.T, n *nodeModel) {
 			resource := &resourceModel{shardCount: 1, baseDelay: 5 * time.Millisecond}
-			load, refusedCount := n.addLoad(resource, "", 7000), 0
-			load.rate = 200
+			load, refusedCount := n.addLoad(resource, "", 10_000), 0
+			load.rate = 100
 			for range 2 {
 				resource.capacity = 400
 				n.runFor(300 * time.Millisecond)
 				refusedCount += load.refusedCount
 				resource.capacity = 0
 				n.pacer.SetGateClosed(isGateReported)
-				n.runFor(80 * time.Millisecond)
+				n.runFor(200 * time.Millisecond)
 				refusedCount += load.refusedCount
 				n.pacer.SetGateClosed(false)
 			}

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// AdmissionTimeout is how long after its arrival a write is refused. The rest of the 100 ms within which it is
-	// answered are for its execution, or for that of the earlier writes of its connection. An immediate
-	// refusal would only bring a resend, which costs as many packets as a success.
-	AdmissionTimeout = 50 * time.Millisecond
+	// backlogPerWait is described at noteWait.
+	backlogPerWait = 8
+	// A light client gets lightShareFactor shares, but at most 1/lightShareFactor of a window.
+	lightShareFactor = 4
 	// A window admits one write of any size from an idle client for each costPerIdleClient of its lowest limit.
 	costPerIdleClient = 2 * TransferCost
 )
@@ -28,7 +28,7 @@ type Client struct {
 	// creditCost is reserved in creditWindow for the rest of the batch whose first write has waited.
 	creditWindow *window
 	creditCost   int
-	// backlogEndTime is limitRetention after the client last waited or, in an overload, was refused.
+	// Until backlogEndTime, the client counts as one that wants more than its share. See noteWait.
 	backlogEndTime time.Duration
 	// waiter is nil unless a write of the client waits.
 	waiter *waiter
@@ -83,9 +83,19 @@ func (c *Client) addCost(cost int) {
 	}
 }
 
-// getShare divides limit. The client must be active.
-func (c *Client) getShare(limit int) int {
-	return limit / (c.controller.activeUserCount * c.user.activeClientCount)
+// isLight reports whether the client rarely waits, while another one keeps waiting.
+func (c *Client) isLight(now time.Duration) bool {
+	return now >= c.backlogEndTime && c.controller.clientBacklogEndTime-now > limitRetention*3/4
+}
+
+// getShare returns the cost up to which the client, which must be active, does not wait for w. A light client
+// gets more, so that it needs no wait while a limit falls, or beside a flooding client with more connections.
+func (c *Client) getShare(now time.Duration, w *window) int {
+	limit, shareCount := w.getLimit(now), c.controller.activeUserCount*c.user.activeClientCount
+	if c.isLight(now) {
+		return max(limit/shareCount, max(limit, w.cost)/max(shareCount/lightShareFactor, lightShareFactor))
+	}
+	return limit / shareCount
 }
 
 // hasRoom reports whether w admits a write without a wait. c.cost includes its cost already.
@@ -94,7 +104,7 @@ func (c *Client) hasRoom(now time.Duration, w *window, cost int) bool {
 	switch {
 	case w.cost < limit && w.waiters.Len() == 0:
 	case c.creditWindow == w && c.creditCost > 0:
-	case c.cost <= c.getShare(limit):
+	case c.cost <= c.getShare(now, w):
 	case c.cost == cost && w.writeCount*costPerIdleClient < min(limit, a.getMinLimit(now, w)):
 	case a.isBarrierBacklog(now) && now >= a.delayEndTime: // A barrier alone must cause no refusal.
 	default:
@@ -137,18 +147,18 @@ func (c *Client) TryAdmit(permit *Permit, write *Write) bool {
 	for _, w := range permit.listWindows() {
 		c.startWrite(now, w, write.Cost)
 	}
-	if now >= c.backlogEndTime && a.contention.anyWaits.hasLasted(now, 2*minRoundDuration) {
+	if c.isLight(now) {
 		a.lightClientEndTime = now + limitRetention
 	}
 	permit.client, permit.cost, permit.startTime = c, write.Cost, now
 	return true
 }
 
-// Admit is TryAdmit, but waits for its turn. It returns ErrOverloaded from AdmissionTimeout after arrivalTime on.
+// Admit is TryAdmit, but waits for its turn. It returns ErrOverloaded once the timeout from arrivalTime has passed.
 // batchCost estimates the writes that have arrived behind this one. A part of it is reserved until ReleaseCredit.
 func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batchCost int) error {
 	a := c.controller
-	now, deadline := a.getTime(), arrivalTime.Sub(a.origin)+AdmissionTimeout
+	now := a.getTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.selectWindows(permit, write)
@@ -158,12 +168,18 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 		if c.tryStartWrite(now, w, write.Cost) {
 			continue
 		}
-		isGranted := c.waitForGrant(w, write.Cost, batchCost, deadline)
+		isGranted := c.waitForGrant(w, write.Cost, batchCost, arrivalTime.Sub(a.origin))
+		waitStartTime := now
 		now = a.getTime()
+		c.noteWait(now, now-waitStartTime)
 		if !isGranted {
+			c.noteWait(now, pipelineTimeout)
 			permit.windowCount = index
 			permit.release(now)
 			refusedWritesCounter.Inc()
+			if w.isShared && c.cost > 0 {
+				return ErrShareExceeded
+			}
 			return ErrOverloaded
 		}
 	}
@@ -171,37 +187,59 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 	return nil
 }
 
-// mayWait reports whether a write with cost, which is included in c.cost, still waits for w.
-func (c *Client) mayWait(now time.Duration, w *window, cost int, deadline time.Duration) bool {
-	c.controller.noteDelayedWrite(now, w)
-	isOverloaded := c.controller.contention.observeWait(now, deadline)
-	if !isOverloaded || now >= deadline {
-		c.backlogEndTime = now + limitRetention
+// noteWait extends the backlog of a client that waits for more than 1/backlogPerWait of the time.
+func (c *Client) noteWait(now, duration time.Duration) {
+	c.backlogEndTime = min(max(c.backlogEndTime, now)+backlogPerWait*duration, now+limitRetention)
+	c.controller.clientBacklogEndTime = max(c.controller.clientBacklogEndTime, c.backlogEndTime)
+}
+
+// WaitForPipeline calls wait, which blocks while the connection has its maximum of writes in progress. That hides
+// a backlog just as a full window does. It returns ErrShareExceeded if the input from arrivalTime must be refused.
+func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
+	a := c.controller
+	a.mutex.Lock()
+	a.contention.waiterCount++
+	a.mutex.Unlock()
+	wait()
+	now := a.getTime()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), false)
+	a.contention.waiterCount--
+	if hasTimedOut {
+		refusedWritesCounter.Inc()
+		return ErrShareExceeded
 	}
-	return now < deadline || c.cost > cost && !isOverloaded
+	return nil
+}
+
+// mayWait reports whether a write with cost, which is included in c.cost, still waits for w.
+func (c *Client) mayWait(now time.Duration, w *window, cost int, arrivalTime time.Duration) bool {
+	c.controller.noteDelayedWrite(now, w)
+	return !c.controller.contention.observeWait(now, now-arrivalTime, c.cost == cost)
 }
 
 // waitForGrant reports whether w has counted the write. It releases the mutex while it waits.
-func (c *Client) waitForGrant(w *window, cost, batchCost int, deadline time.Duration) bool {
+func (c *Client) waitForGrant(w *window, cost, batchCost int, arrivalTime time.Duration) bool {
 	a := c.controller
 	now := a.getTime()
-	if !c.mayWait(now, w, cost, deadline) {
+	if !c.mayWait(now, w, cost, arrivalTime) {
 		return false
 	}
 	waiting := &waiter{client: c, window: w, cost: cost, batchCost: batchCost, granted: make(chan struct{})}
 	waiting.element, c.waiter = w.waiters.PushBack(waiting), waiting
+	if c.cost == cost && a.contention.isOverloaded(now) {
+		w.waiters.MoveToFront(waiting.element) // In order of arrival, every admitted write would wait for its whole timeout.
+	}
 	a.contention.waiterCount++
 	delayedWritesCounter.Inc()
 	w.grantWaiters(now)
-	for !waiting.isGranted && c.mayWait(now, w, cost, deadline) {
-		timeout := deadline - now
-		if timeout <= 0 {
-			timeout = AdmissionTimeout
-		}
+	for !waiting.isGranted && c.mayWait(now, w, cost, arrivalTime) {
+		checkDelay := computeCheckDelay(now-arrivalTime, c.cost == cost)
 		a.mutex.Unlock()
 		select {
 		case <-waiting.granted:
-		case <-time.After(timeout):
+		case <-time.After(checkDelay):
 		}
 		now = a.getTime()
 		a.mutex.Lock()
@@ -211,16 +249,28 @@ func (c *Client) waitForGrant(w *window, cost, batchCost int, deadline time.Dura
 	return waiting.isGranted || c.tryStartWrite(now, w, cost)
 }
 
-// grantWaiters gives the free room of w to its oldest waiters.
+// computeCheckDelay returns the time until a write that arrived delay ago must call mayWait again.
+func computeCheckDelay(delay time.Duration, isIdle bool) time.Duration {
+	switch {
+	case delay < pipelineTimeout && !isIdle:
+		return pipelineTimeout - delay
+	case delay < idleClientTimeout:
+		return idleClientTimeout - delay
+	default:
+		return pipelineTimeout
+	}
+}
+
+// grantWaiters gives the free room of w to its first waiters.
 func (w *window) grantWaiters(now time.Duration) {
 	for w.waiters.Len() > 0 && w.cost < w.getLimit(now) {
 		w.waiters.Front().Value.(*waiter).grant(now)
 	}
 }
 
-// grantShare ends the wait of the client once a quarter of its share is free, so that its next batch is not tiny.
+// grantShare ends the wait of the client once it is within its share again.
 func (c *Client) grantShare(now time.Duration) {
-	if c.waiter != nil && c.cost <= c.getShare(c.waiter.window.getLimit(now))*3/4 {
+	if c.waiter != nil && c.cost <= c.getShare(now, c.waiter.window) {
 		c.waiter.grant(now)
 	}
 }
@@ -229,7 +279,7 @@ func (c *Client) grantShare(now time.Duration) {
 func (w *waiter) grant(now time.Duration) {
 	w.remove()
 	if c := w.client; c.creditCost == 0 {
-		c.creditWindow, c.creditCost = w.window, min(w.batchCost, max(c.getShare(w.window.getLimit(now))/4-w.cost, 0))
+		c.creditWindow, c.creditCost = w.window, min(w.batchCost, max(c.getShare(now, w.window)/4-w.cost, 0))
 		w.window.cost += c.creditCost
 	}
 	w.window.startWrite(now, w.cost)

@@ -3,12 +3,18 @@ package pace
 import "time"
 
 const (
+	// A write is refused idleClientTimeout after its arrival. An immediate refusal would only bring a resend,
+	// which costs as many packets as a success. pipelineTimeout applies behind earlier writes of its client,
+	// whose replies need the rest of the 100 ms within which a write is answered.
+	idleClientTimeout, pipelineTimeout = 85 * time.Millisecond, 50 * time.Millisecond
 	// maxBulkClientCount waiting clients are a bulk load, which is never refused.
 	maxBulkClientCount = 2
 	// A burst lasts up to maxBurstDuration, and a gap of maxContentionGap ends it.
 	maxBurstDuration, maxContentionGap = time.Second, 250 * time.Millisecond
-	// maxBacklogDelay is how far beyond their deadlines the writes of a bounded backlog may wait.
-	maxBacklogDelay = 250 * time.Millisecond
+	// maxBacklogDelay is the longest wait in a bounded backlog, such as that of a closed loop with deep pipelines.
+	maxBacklogDelay = time.Second
+	// An overload ends overloadRetention after its last refusal.
+	overloadRetention = time.Second
 )
 
 // contention tells a lasting overload from a burst, a bulk load and a bounded backlog. In those, a
@@ -16,24 +22,33 @@ const (
 type contention struct {
 	// waiterCount sums the waiters of all windows.
 	waiterCount int
-	// anyWaits has any waiting client, and manyWaits more than those of a bulk load.
-	anyWaits, manyWaits period
-	overloadEndTime     time.Duration
+	// manyWaits has more waiting clients than a bulk load.
+	manyWaits       period
+	overloadEndTime time.Duration
 }
 
-// observeWait records that a write with deadline has no room, and reports whether the node is overloaded.
-func (c *contention) observeWait(now, deadline time.Duration) (isOverloaded bool) {
-	isOverloaded = now < c.overloadEndTime
-	c.anyWaits.extend(now)
+// observeWait records that a write has no room, delay after its arrival, and reports whether it must be refused.
+// isIdle means that its client has no write in progress.
+func (c *contention) observeWait(now, delay time.Duration, isIdle bool) (hasTimedOut bool) {
 	if c.waiterCount > maxBulkClientCount {
 		c.manyWaits.extend(now)
-		isOverloaded = isOverloaded || c.manyWaits.hasLasted(now, maxBurstDuration) && now-deadline >= maxBacklogDelay
 	}
-	if isOverloaded && now >= deadline {
-		c.overloadEndTime = now + maxContentionGap
+	isLasting := c.isOverloaded(now) || c.manyWaits.hasLasted(now, maxBurstDuration)
+	switch {
+	case isIdle:
+		hasTimedOut = delay >= idleClientTimeout
+	case c.isOverloaded(now):
+		hasTimedOut = delay >= pipelineTimeout
+	default:
+		hasTimedOut = delay >= maxBacklogDelay && isLasting
 	}
-	return isOverloaded
+	if hasTimedOut && isLasting {
+		c.overloadEndTime = now + overloadRetention
+	}
+	return hasTimedOut
 }
+
+func (c *contention) isOverloaded(now time.Duration) bool { return now < c.overloadEndTime }
 
 // period is a sequence of events without a gap of maxContentionGap.
 type period struct{ startTime, endTime time.Duration }

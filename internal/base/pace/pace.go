@@ -30,6 +30,8 @@ const (
 	PriorityMaintenance
 	// PriorityBulk is for whole copies and scans that something waits for.
 	PriorityBulk
+	// PriorityClientScan is for the connections that keep scanning keys.
+	PriorityClientScan
 	// PriorityScrub is for work that nothing waits for.
 	PriorityScrub
 	priorityCount
@@ -42,6 +44,7 @@ var shares = [priorityCount]struct{ weight, floorFraction float64 }{
 	PriorityChanges:     {16, 1},
 	PriorityMaintenance: {6, 0.5},
 	PriorityBulk:        {8, 1},
+	PriorityClientScan:  {8, 1},
 	PriorityScrub:       {1, 0.25},
 }
 

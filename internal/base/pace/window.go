@@ -10,8 +10,8 @@ import (
 const (
 	// A round lasts until the first write that finishes after minRoundDuration.
 	minRoundDuration = 50 * time.Millisecond
-	// slowRoundThreshold is the number of consecutive slow rounds that lowers a limit. One is only a
-	// burst, an election or a slow sync.
+	// slowRoundThreshold is the number of consecutive slow rounds that lowers a limit, unless every write of a
+	// round is slow. One is only a burst, an election or a slow sync.
 	slowRoundThreshold = 2
 	// A delay that lasts for baseDelayRoundTripCount times its length at the lowest limit is no queue.
 	baseDelayRoundTripCount = 3
@@ -48,7 +48,7 @@ type window struct {
 	progressTime time.Duration
 	// limitEndTime is when limit returns to initialLimit.
 	limitEndTime time.Duration
-	// waiters has a *waiter for each blocked call of Client.Admit, oldest first.
+	// waiters has a *waiter for each blocked call of Client.Admit.
 	waiters list.List
 }
 
@@ -115,7 +115,7 @@ func (w *window) endRound(now, targetDelay time.Duration, minLimit int) {
 	switch {
 	case change > 0 && ended.hasDelayedWrite:
 		w.limit += min(change, w.limit)
-	case change < 0 && w.slowRoundCount >= slowRoundThreshold:
+	case change < 0 && (w.slowRoundCount >= slowRoundThreshold || ended.minDelay > targetDelay):
 		lowered := max(min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()*3/4, float64(minLimit))
 		w.limit, w.limitEndTime = min(w.limit, lowered), now+limitRetention
 	}

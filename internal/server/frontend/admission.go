@@ -20,7 +20,9 @@ type peerNetwork struct{ *transport.Transport }
 func (n peerNetwork) IsCongested() bool { return n.IsNetworkCongested(transport.LaneRaft, 0) }
 
 // IsSaturated reports whether writes have recently waited for the limit of this node. It may precede Attach.
-func (s *Server) IsSaturated() bool { return s.router.isAttached.Load() && s.admission.IsSaturated() }
+func (s *Server) IsSaturated() bool {
+	return s.router.isAttached.Load() && s.pacer.GetAdmission().IsSaturated()
+}
 
 // admissionState is the reader's part of a connection's flow control.
 type admissionState struct {
@@ -35,6 +37,8 @@ type admissionState struct {
 	hasCredit bool
 	// hasWaited means that a write of the last socket read has waited for admission.
 	hasWaited bool
+	// nextError, if not nil, refuses the next write of the last socket read.
+	nextError error
 	// backlogTime is when the requests of the last socket read may have arrived at the earliest.
 	backlogTime time.Time
 }
@@ -43,7 +47,7 @@ type admissionState struct {
 func (c *connection) getAdmissionClient() *pace.Client {
 	state := &c.admission
 	if state.client == nil {
-		state.client = c.server.admission.NewClient()
+		state.client = c.server.pacer.GetAdmission().NewClient()
 	}
 	if state.user != c.user {
 		state.user = c.user
@@ -56,6 +60,10 @@ func (c *connection) getAdmissionClient() *pace.Client {
 // more than parsing. While it waits, the connection is not read.
 func (c *connection) admitWrite(call *call) error {
 	if err := c.server.checkWritePause(c.user); err != nil {
+		return err
+	}
+	if err := c.admission.nextError; err != nil {
+		c.admission.nextError = nil
 		return err
 	}
 	state, cost, isPlain := &c.admission, call.computeWriteCost(), call.kind != callTransaction
@@ -81,15 +89,23 @@ func (c *connection) admitWrite(call *call) error {
 // waitForAdmission assumes that each unparsed request has requestCost too.
 func (c *connection) waitForAdmission(call *call, write *pace.Write, requestCost int) error {
 	state := &c.admission
-	// A run of refusals is flushed as one batch.
-	if c.submitter.hasCalls() || state.hasCredit || time.Since(state.backlogTime) < pace.AdmissionTimeout {
-		c.submitBatch()
-	}
+	c.submitBatch()
 	// The encoding of a request is at least a third as large as its arguments in memory.
 	maxUnparsedCount := 3 * c.reader.GetUnparsedBytes() / max(call.byteCount-callOverheadBytes, 1)
 	err := state.client.Admit(&call.permit, write, state.backlogTime, requestCost*maxUnparsedCount)
 	state.hasWaited, state.hasCredit = true, err == nil
 	return err
+}
+
+// waitForCapacity blocks while the pipeline is full. isWrite describes the call that has filled it.
+func (c *connection) waitForCapacity(isWrite bool) {
+	state := &c.admission
+	if isWrite && c.pipeline.isAtMaxDepth() {
+		state.hasWaited, state.nextError = true, state.client.WaitForPipeline(state.backlogTime, c.pipeline.waitForCapacity)
+		return
+	}
+	c.pipeline.waitForCapacity()
+	state.resume()
 }
 
 // admitDeferred admits a TXN again, after it has waited for earlier calls of its connection.
@@ -122,6 +138,7 @@ func (s *admissionState) resume() {
 // while writes waited for admission, or zero if there is none. Otherwise an excess would stay in the socket
 // without bound, because each part of it is admitted soon after it is read.
 func (c *connection) findBacklogTime() time.Time {
+	c.admission.nextError = nil
 	switch {
 	case !c.admission.hasWaited:
 		return time.Time{}

@@ -75,8 +75,8 @@ func TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds(t 
 			})
 			client.expect(expected)
 		}
-		if refusedCount < 2*depth-100 {
-			t.Errorf("refused count = %d, expected at least %d", refusedCount, 2*depth-100)
+		if refusedCount < 2*depth*9/10 {
+			t.Errorf("refused count = %d, expected at least %d", refusedCount, 2*depth*9/10)
 		}
 		time.Sleep(2 * time.Second)
 		f.store.hold()
@@ -163,5 +163,51 @@ func TestBurstOfTwoPipelinesOfHeavyTransactionsWaits(t *testing.T) {
 		f.store.release()
 		first.expect(slices.Repeat([]string{"+OK"}, count)...)
 		second.expect(slices.Repeat([]string{"+OK"}, count)...)
+	})
+}
+
+func TestRefusedBacklogKeepsTheOrderOfRepliesAndAnswersItsReads(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		client := f.connect()
+		client.send("SET read 1").expect("+OK")
+		f.store.hold()
+		for _, prefix := range []string{"a", "e", "f", "g", "h", "i"} {
+			f.startTransactions(prefix, DefaultLimits.MaxPipelineDepth-1)
+		}
+		time.Sleep(1100 * time.Millisecond)
+		// Each of these takes a sixteenth of the node's limit, so the last one exceeds any share.
+		for index := range 6 {
+			client.send(fmt.Sprintf("MSET%s", strings.Repeat(fmt.Sprintf(" wide%d 1", index), 512)))
+		}
+		client.send("SET wide5 2", "TXN id SET other 1", "GET read", "SET other 2", "PING", "SET other")
+		time.Sleep(100 * time.Millisecond)
+		f.store.release()
+		client.expect("+OK", "", "", "", "", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", `"1"`, "-TRYAGAIN", "+PONG", "-ERR")
+		if value := f.store.values["wide5"]; value != nil {
+			t.Errorf("wide5 = %q, expected no write behind the refused one", value)
+		}
+		client.send("SET other 3").expect("+OK")
+	})
+}
+
+func TestManyFullPipelinesAreRefusedAfterABurst(t *testing.T) {
+	const depth, count = 8, 2000
+	runSimulated(t, Limits{MaxPipelineDepth: depth}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		for _, prefix := range []string{"a", "b", "c", "d"} {
+			f.startTransactions(prefix, count)
+		}
+		for range count / depth {
+			time.Sleep(20 * time.Millisecond)
+			f.store.update(func() {
+				for _, held := range f.store.held {
+					held.apply()
+				}
+				f.store.held = nil
+			})
+		}
+		if appliedCount := len(f.store.values); appliedCount < 4*depth*45 || appliedCount > 3*count {
+			t.Errorf("applied count = %d, expected all of the first second, and at most %d", appliedCount, 3*count)
+		}
 	})
 }

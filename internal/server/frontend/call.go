@@ -109,6 +109,7 @@ var (
 )
 
 func (c *connection) newCall() *call {
+	c.enqueueRefusalRun()
 	if c.spareCalls == nil {
 		c.spareCalls = takeCalls()
 	}

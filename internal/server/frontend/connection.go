@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -61,8 +62,9 @@ type connection struct {
 	joinedReadBytes int
 	totalReadBytes  uint64
 
-	submitter submitter
-	admission admissionState
+	submitter      submitter
+	admission      admissionState
+	backlogRefusal backlogRefusal
 	// pendingValueBytes is the size of the largest write since all calls were last finished.
 	pendingValueBytes int
 	spareCalls        *callList
@@ -160,6 +162,7 @@ func (c *connection) readRequests() {
 
 // fillReader reads from the socket once, or refuses the incomplete request for lack of memory.
 func (c *connection) fillReader() error {
+	c.enqueueRefusalRun()
 	c.submitBatch()
 	c.publishSession()
 	if err := c.reserveInput(); err != nil {
@@ -228,11 +231,14 @@ func (c *connection) enqueue(call *call) {
 		}
 		if err != nil {
 			c.server.releaseLargeTransaction(call)
+			if errors.Is(err, pace.ErrShareExceeded) {
+				c.refuseBacklog(call)
+			}
 			c.pipeline.recordLocalRefusal(call, err, false)
 			call.setError(err)
 		}
 	}
-	isFull := false
+	isFull, isStartedWrite := false, call.kind != callLocal && call.isWrite
 	if call.kind == callLocal {
 		isFull = c.pipeline.add(call)
 	} else {
@@ -243,8 +249,7 @@ func (c *connection) enqueue(call *call) {
 	}
 	if isFull {
 		c.releaseCopyReservation()
-		c.pipeline.waitForCapacity()
-		c.admission.resume()
+		c.waitForCapacity(isStartedWrite)
 	}
 }
 

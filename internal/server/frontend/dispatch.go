@@ -74,14 +74,20 @@ func newUnknownSubcommandError(parent *command, name []byte) error {
 	return newReplyError("ERR unknown subcommand '%s'. %s supports %s.", truncate(name), strings.ToUpper(parent.name), strings.Join(names, ", "))
 }
 
-// dispatch enqueues exactly one call for a request.
+// dispatch enqueues exactly one reply for a request.
 func (c *connection) dispatch(arguments [][]byte) {
-	call := c.newCall()
 	command, err := findCommand(arguments)
-	if err == nil {
+	isWellFormed := err == nil
+	if isWellFormed {
 		c.lastCommand, c.commandCount = command, c.commandCount+1
-		call.summary.set(command, arguments)
 		err = c.authorize(command, arguments)
+	}
+	if err == nil && c.tryRefuseInBacklog(command, arguments) {
+		return
+	}
+	call := c.newCall()
+	if isWellFormed {
+		call.summary.set(command, arguments)
 	}
 	switch {
 	case command == nil && isHTTPRequest(arguments[0]):
@@ -128,13 +134,17 @@ func (c *connection) authorize(command *command, arguments [][]byte) error {
 	switch {
 	case command.role == 0 || c.user.HasRole(command.role):
 		return nil
-	case command.name == "txn" && bytes.EqualFold(arguments[2], []byte("get")) && c.user.HasRole(auth.RoleRead):
+	case command.name == "txn" && isReadOnlyTransaction(arguments) && c.user.HasRole(auth.RoleRead):
 		return nil // A TXN that has a GET can have no write.
 	case !c.user.HasRole(auth.RoleAny):
 		return errNotAuthenticated
 	default:
 		return newReplyError("NOPERM User %s has no permissions to run the '%s' command", c.user.Name, command.name)
 	}
+}
+
+func isReadOnlyTransaction(arguments [][]byte) bool {
+	return bytes.EqualFold(arguments[2], []byte("get"))
 }
 
 func (c *connection) execute(call *call, command *command, arguments [][]byte) (err error) {

@@ -123,6 +123,13 @@ func (p *pipeline) hasCapacity(percent int) bool {
 	return 100*depth < percent*server.Limits.MaxPipelineDepth && p.queuedBytes/percent < byteLimit/100
 }
 
+// isAtMaxDepth reports whether waitForCapacity would wait for calls to finish, and not only for the client to read.
+func (p *pipeline) isAtMaxDepth() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.unfinishedWeight >= p.connection.server.Limits.MaxPipelineDepth*3/4
+}
+
 func (p *pipeline) skipFinishedCalls() {
 	sequence := p.finishedSequence.Load()
 	for ; sequence < p.lastSequence; sequence++ {

@@ -39,6 +39,9 @@ func handlePrefixScan(c *connection, call *call, arguments [][]byte) error {
 	if !hasTag {
 		return newReplyError("ERR the prefix '%s' has no complete hash tag, such as {acct:1}", truncate(scan.Prefix))
 	}
+	if err := c.waitForScanTurn(); err != nil {
+		return err
+	}
 	// Its keys are unknown, so it follows all earlier writes of the connection.
 	c.waitForCalls(c.order.lastSequence)
 	call.request.Group, err = c.route(slot)

@@ -162,6 +162,9 @@ func (c *connection) scanPage(current *topology.Topology, scan kv.KeyScan, findS
 	if pageSource == 0 {
 		return kv.KeyPage{Next: kv.ScanPosition{Slot: slot}}, nil
 	}
+	if err := c.waitForScanTurn(); err != nil {
+		return kv.KeyPage{}, err
+	}
 	reservedBytes := 2 * min(scan.Count*kv.MaxKeyBytes, maxPageBytes) // The page and its encoding.
 	if err := c.reserveMemory(reservedBytes); err != nil {
 		return kv.KeyPage{}, err
@@ -169,7 +172,9 @@ func (c *connection) scanPage(current *topology.Topology, scan kv.KeyScan, findS
 	defer c.addMemory(-reservedBytes)
 	page, err := c.server.scanNode(pageSource, scan)
 	// The count of visited keys is unknown for a page from another node.
-	c.server.load.sampleScan(c.arrivalTime, c.getUserName(), scan.Pattern, false, max(page.VisitedCount, len(page.Keys)))
+	visitedCount := max(page.VisitedCount, len(page.Keys))
+	c.server.load.sampleScan(c.arrivalTime, c.getUserName(), scan.Pattern, false, visitedCount)
+	c.submitter.scanDebt.byteCount += visitedCount * scanBytesPerKey
 	if page.Next.Slot >= groupsEnd {
 		page.Next.Slot = slot
 	}

@@ -114,10 +114,10 @@ type Server struct {
 	Config
 	router  router
 	cursors cursorCache
-	// store, transactions and admission may be used once router.getTopology has succeeded.
+	// store, transactions and pacer may be used once router.getTopology has succeeded.
 	store        Store
 	transactions Transactions
-	admission    *pace.AdmissionController
+	pacer        *pace.Pacer
 	tlsConfig    *tls.Config
 	startTime    time.Time
 	ctx          context.Context
@@ -170,9 +170,9 @@ func (s *Server) getUptime() time.Duration { return time.Since(s.startTime) }
 // Attach supplies the services. Until then, commands that need them are answered with LOADING.
 func (s *Server) Attach(leadership Leadership, store Store, transactions Transactions, pacer *pace.Pacer) {
 	s.router.self, s.router.leadership = s.Membership.GetID(), leadership
-	s.store, s.transactions, s.admission = store, transactions, pacer.GetAdmission()
+	s.store, s.transactions, s.pacer = store, transactions, pacer
 	if s.Transport != nil {
-		s.admission.SetNetwork(peerNetwork{s.Transport})
+		pacer.GetAdmission().SetNetwork(peerNetwork{s.Transport})
 	}
 	s.loadCoverage()
 	s.router.isAttached.Store(true)

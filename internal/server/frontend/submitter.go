@@ -20,6 +20,7 @@ type submitter struct {
 	readReservation int
 	// hasUnflushedTransactions is set from a Transactions.Begin until the next flush.
 	hasUnflushedTransactions bool
+	scanDebt                 scanDebt
 }
 
 // add submits call, at the latest in the next flush.
@@ -35,7 +36,9 @@ func (s *submitter) add(call *call) {
 	if scan := call.prefixScan; scan != nil {
 		s.flush()
 		s.submitReads(call, func(maxReadBytes int) (count, readBytes int) {
-			return s.connection.server.store.SubmitPrefixScan(maxReadBytes, &call.request, *scan)
+			count, readBytes = s.connection.server.store.SubmitPrefixScan(maxReadBytes, &call.request, *scan)
+			s.scanDebt.byteCount += readBytes
+			return count, readBytes
 		})
 		return
 	}
@@ -85,8 +88,6 @@ func (s *submitter) reserveLoggedReply(call *call) error {
 	c.pipeline.replaceReservation(byteCount, byteCount, call.sequence)
 	return nil
 }
-
-func (s *submitter) hasCalls() bool { return s.hasUnflushedTransactions || len(s.batch) > 0 }
 
 // flush submits the added calls, and wakes the writer if a reply is ready.
 func (s *submitter) flush() {

@@ -218,8 +218,11 @@ func TestLoadMovesNothing(t *testing.T) {
 		},
 		"saturated receivers": func(m *loadedModel) {
 			m.setHotSpot(hotRate)
-			m.adjustUsage = func(_ base.NodeID, usage *placement.NodeUsage) {
-				usage.IsSaturated, usage.CPUCores = true, usage.CPUCores+3
+			m.adjustUsage = func(node base.NodeID, usage *placement.NodeUsage) {
+				usage.IsSaturated, usage.CPUCores = true, 2.8
+				if node == hotNode {
+					usage.CPUCores = 4
+				}
 			}
 		},
 		"pinned shards": editWithHotSpot(func(editor *topology.Editor) {

@@ -28,8 +28,9 @@ const (
 	leaderMoveDelay, replicaMoveDelay = 6 * time.Second, 15 * time.Second
 	// ReturnDelay is how long a shard stays away from a node that it has left because of load.
 	ReturnDelay = 10 * time.Minute
-	// maxSaturatedUtilization is the share of its cores above which a saturated node receives no load.
-	maxSaturatedUtilization = 0.7
+	// A saturated node receives load only if its CPU use is below maxSaturatedShare of the source's. It then
+	// probably delays new work only because its transactions wait for that source.
+	maxSaturatedShare = 0.6
 	// candidateCount is the number of least loaded nodes, of all and of the source's zone, that may receive a replica.
 	candidateCount = 8
 	// newPeerPenalty discounts a move for each peer that its receiver gains, because each peer costs packets.
@@ -154,7 +155,7 @@ func (r *loadRound) chooseMove(moves []loadMove) (best loadMove, isFound bool) {
 // isAllowed reports whether move respects an operator's placement, the zones, the disks and the limits on transfers.
 func (r *loadRound) isAllowed(move loadMove) bool {
 	from, to := r.nodes[move.from], r.nodes[move.to]
-	if !r.hasRoom(to) || !r.isSettled(move.shard) {
+	if !r.hasRoom(to, move.from) || !r.isSettled(move.shard) {
 		return false
 	}
 	if !move.movesReplica {
@@ -178,7 +179,7 @@ func (r *loadRound) listLeaderMoves(from base.NodeID) (moves []loadMove) {
 
 func (r *loadRound) listReplicaMoves(from base.NodeID) (moves []loadMove) {
 	receivers := slices.DeleteFunc(slices.Clone(r.receivers), func(node *nodeLoad) bool {
-		return !r.hasRoom(node) || node.receivingBytes >= maxTransferBytes || !r.hasSpace(node, topology.SystemShard, maxBalancingUsage)
+		return !r.hasRoom(node, from) || node.receivingBytes >= maxTransferBytes || !r.hasSpace(node, topology.SystemShard, maxBalancingUsage)
 	})
 	slices.SortStableFunc(receivers, func(a, b *nodeLoad) int { return r.compareLoads(a.ID, b.ID) })
 	source, zoneRank := r.nodes[from], 0
@@ -199,11 +200,10 @@ func (r *loadRound) listReplicaMoves(from base.NodeID) (moves []loadMove) {
 	return moves
 }
 
-// hasRoom reports whether node may receive load.
-func (r *loadRound) hasRoom(node *nodeLoad) bool {
+// hasRoom reports whether node may receive load from source.
+func (r *loadRound) hasRoom(node *nodeLoad, source base.NodeID) bool {
 	work := &r.work[node.ID]
-	// A node with idle cores also delays new work while its transactions wait for the hot node.
-	isFull := work.IsSaturated && work.getUtilization() > maxSaturatedUtilization
+	isFull := work.IsSaturated && work.cpuLoad > maxSaturatedShare*r.work[source].cpuLoad
 	return work.isMeasured && !isFull && node.CanLead() && !node.IsCPUBound
 }
 

@@ -8,3 +8,6 @@
 Requiring the name of every node was rejected, because `shard recover --yes` after killed processes would stop working. A firewall that rejects connections therefore still looks like a stopped process.
 
 **Test.** `TestSystemGroupIsReformedOnlyOnceItsSilentNodesAreNamed`.
+
+**A false list stays accepted while those nodes write to the repository.** In one test that lost 105 of 364 transfers. Stopping the nodes first would have lost the same
+ones, because the survivor never had them. The fence stops such nodes, and a refusal would leave an operator who cannot reach them without any recovery.

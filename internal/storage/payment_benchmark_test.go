@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -31,6 +33,8 @@ type paymentLoad struct {
 	transferCount uint64
 	hints         ReadHints
 	key, value    []byte
+	// sampledKeys has some of the journal keys.
+	sampledKeys [paymentGroupCount + 1][][]byte
 }
 
 func (l *paymentLoad) encodeKey(kind record.Kind, prefix string, account, number uint64) []byte {
@@ -64,6 +68,9 @@ func (l *paymentLoad) applyBatch(group *Group, index uint64) {
 		batch.Set(id, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.value, l.random.Uint64()), l.random.Uint64()))
 		l.value = strconv.AppendUint(append(strconv.AppendUint(append(l.value[:0], "\x0042 from "...), pair[0]*91, 10), " to "...), pair[1]*91, 10)
 		batch.Set(l.encodeKey(record.KindValue, "journal:", pair[0], l.transferCount), l.value)
+		if l.transferCount%101 == 0 {
+			l.sampledKeys[group.id] = append(l.sampledKeys[group.id], bytes.Clone(l.key))
+		}
 		for _, account := range pair {
 			key := l.encodeKey(record.KindValue, "acct:", account, account)
 			if _, _, err := batch.Get(key); err != nil {
@@ -90,6 +97,25 @@ func (l *paymentLoad) readChanges(engine *Engine, afterIndex uint64) {
 	}
 }
 
+// measureReads reports the CPU time of read, which is called for one in stride of the sampled keys.
+func (l *paymentLoad) measureReads(groups []*Group, unit string, stride int, read func(reader Reader, key []byte) error) {
+	startCPUTime, readCount := getProcessCPUTime(), 0
+	for _, group := range groups {
+		for keys := range slices.Chunk(l.sampledKeys[group.id], stride) {
+			requireNoError(l, group.View(func(reader Reader) error { return read(reader, keys[0]) }))
+			readCount++
+		}
+	}
+	l.ReportMetric(float64(getProcessCPUTime()-startCPUTime)/float64(readCount), unit)
+}
+
+func newLimitedScan(limit int) func(Reader, []byte) error {
+	return func(reader Reader, lower []byte) error {
+		count := 0
+		return reader.Scan(lower, nil, func(_, _ []byte) bool { count++; return count < limit })
+	}
+}
+
 func getCounterValue(counter prometheus.Counter) float64 {
 	var metric dto.Metric
 	_ = counter.Write(&metric)
@@ -97,7 +123,7 @@ func getCounterValue(counter prometheus.Counter) float64 {
 }
 
 // BenchmarkPayments reports the engine's cost of a transfer on one replica, with flushes, compactions and the reads of
-// exports. Run it with -benchtime=4800000x, which corresponds to 20 minutes.
+// exports, and then the cost of reading the resulting files. Run it with -benchtime=4800000x, which corresponds to 20 minutes.
 func BenchmarkPayments(b *testing.B) {
 	store := &benchmarkStore{engine: mustOpenEngine(b, b.TempDir(), Options{MemoryBytes: 180 << 20, GetExpiry: record.GetExpiry})}
 	for id := range base.GroupID(paymentGroupCount) {
@@ -123,4 +149,14 @@ func BenchmarkPayments(b *testing.B) {
 	b.ReportMetric((getCounterValue(storedReadsCounter)-startReads)/float64(b.N), "file-reads/op")
 	metrics := store.engine.root.Metrics().Total()
 	b.ReportMetric(float64(metrics.TablesSize)/float64(b.N), "stored-B/op")
+	b.StopTimer()
+	load.measureReads(store.groups, "get-ns", 1, func(reader Reader, key []byte) error { _, _, err := reader.Get(key); return err })
+	load.measureReads(store.groups, "first-scan20-ns", 50, newLimitedScan(20))
+	load.measureReads(store.groups, "first-scan1000-ns", 50, newLimitedScan(1000))
+	for _, unit := range []string{"merging-scan20-ns", "later-scan20-ns"} {
+		load.measureReads(store.groups, unit, 1, newLimitedScan(20))
+		time.Sleep(maintenanceInterval)
+		store.waitForCompactions()
+	}
+	load.measureReads(store.groups, "later-scan1000-ns", 50, newLimitedScan(1000))
 }

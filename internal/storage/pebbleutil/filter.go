@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -95,23 +96,33 @@ func (p *FilterPolicy) NewWriter(filterType pebble.FilterType) pebble.FilterWrit
 	return &filterWriter{policy: p, otherPart: bloom.FilterPolicy(p.BitsPerKey).NewWriter(filterType)}
 }
 
+var idHashPool = sync.Pool{New: func() any { return new([]uint64) }}
+
 type filterWriter struct {
-	policy    *FilterPolicy
-	idHashes  []uint64
+	policy *FilterPolicy
+	// idHashes is from idHashPool, or nil if there is no id.
+	idHashes  *[]uint64
 	otherPart pebble.FilterWriter
 }
 
 func (w *filterWriter) AddKey(key []byte) {
 	if id, isID := w.policy.ParseID(key); isID {
-		w.idHashes = append(w.idHashes, xxhash.Sum64(id))
+		if w.idHashes == nil {
+			w.idHashes = idHashPool.Get().(*[]uint64)
+		}
+		*w.idHashes = append(*w.idHashes, xxhash.Sum64(id))
 	} else {
 		w.otherPart.AddKey(key)
 	}
 }
 
 func (w *filterWriter) Finish(buffer []byte) []byte {
-	idPart := buildIDFilter(w.idHashes)
-	w.idHashes = w.idHashes[:0]
+	var idPart idFilter
+	if hashes := w.idHashes; hashes != nil {
+		idPart = buildIDFilter(*hashes)
+		*hashes, w.idHashes = (*hashes)[:0], nil
+		idHashPool.Put(hashes)
+	}
 	return w.otherPart.Finish(append(binary.LittleEndian.AppendUint32(buffer, uint32(len(idPart))), idPart...))
 }
 

@@ -21,6 +21,8 @@ const (
 	expiringVersionBytes = 24
 	// maxDueBytes is the size at which the due entries of a group take no more. All groups can be due at once.
 	maxDueBytes = 32 << 10
+	// A read of stored entries seeks in every run, so it includes those that are due within readAheadMillis.
+	readAheadMillis = 5000
 )
 
 // expiryIndex finds the records of a group that are due, without scanning the others.
@@ -30,11 +32,14 @@ const (
 // It is checked when it is due. If the record still has that expiry time, the entry stays in due. Otherwise it
 // is stale, and a later flush deletes it with one range tombstone for all stale entries.
 type expiryIndex struct {
-	// mutex serializes ListDueKeys, and guards cursor and due.
+	// mutex serializes ListDueKeys, and guards the fields up to readAheadEndMillis.
 	mutex sync.Mutex
 	// The stored entries before cursor are stale or in due, which is sorted.
 	cursor []byte
 	due    [][]byte
+	// readAhead has the first stored entries from cursor on. readAheadEndMillis is at most the time of the one after them.
+	readAhead          [][]byte
+	readAheadEndMillis int64
 
 	// The group's mutex guards the remaining fields.
 
@@ -173,18 +178,18 @@ func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis 
 
 	g.mutex.Lock()
 	space, nextStoredMillis := g.space, min(x.nextStoredMillis, x.rewindMillis)
+	if x.rewindMillis != math.MaxInt64 {
+		x.readAhead, x.readAheadEndMillis = nil, 0
+	}
 	x.cursor = selectLowerKey(x.cursor, appendExpiryEntry(nil, x.rewindMillis, nil))
 	x.staleEnd, x.nextStoredMillis, x.rewindMillis = selectLowerKey(x.staleEnd, x.cursor), nextStoredMillis, math.MaxInt64
 	g.mutex.Unlock()
 
 	var taken [][]byte
 	if nextStoredMillis <= clockMillis && !budget.isExhausted() {
-		taken, nextStoredMillis, err = g.engine.readExpiryEntries(space, x.cursor, clockMillis, &budget)
+		taken, nextStoredMillis, err = g.takeStoredEntries(space, clockMillis, &budget)
 		if err != nil {
 			return 0, 0, 0, err
-		}
-		if len(taken) > 0 {
-			x.cursor = append(bytes.Clone(taken[len(taken)-1]), 0)
 		}
 	}
 	g.mutex.Lock()
@@ -216,6 +221,38 @@ func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis 
 		err = ErrNoGroup
 	}
 	return nextExpiryMillis, takenCount, takenBytes, err
+}
+
+// takeStoredEntries moves the cursor over the stored entries that are due, within budget. It returns them, and the time of the
+// next one. The caller holds expiry.mutex.
+func (g *Group) takeStoredEntries(space keyspace, clockMillis int64, budget *dueBudget) (taken [][]byte, nextMillis int64, err error) {
+	x := &g.expiry
+	readBudget, lower := *budget, x.cursor
+	for _, encoded := range x.readAhead {
+		readBudget.chargeEntry(encoded)
+	}
+	if x.readAheadEndMillis <= clockMillis && !readBudget.isExhausted() {
+		if len(x.readAhead) > 0 {
+			lower = append(bytes.Clone(x.readAhead[len(x.readAhead)-1]), 0)
+		}
+		entries, endMillis, err := g.engine.readExpiryEntries(space, lower, min(clockMillis, math.MaxInt64-readAheadMillis)+readAheadMillis, &readBudget)
+		if err != nil {
+			return nil, 0, err
+		}
+		x.readAhead, x.readAheadEndMillis = slices.Concat(x.readAhead, entries), endMillis
+	}
+	for len(x.readAhead) > 0 && !budget.isExhausted() && decodeExpiryTime(x.readAhead[0]) <= clockMillis {
+		budget.chargeEntry(x.readAhead[0])
+		taken, x.readAhead = append(taken, x.readAhead[0]), x.readAhead[1:]
+	}
+	if len(taken) > 0 {
+		x.cursor = append(bytes.Clone(taken[len(taken)-1]), 0)
+	}
+	if len(x.readAhead) > 0 {
+		return taken, decodeExpiryTime(x.readAhead[0]), nil
+	}
+	x.readAhead = nil
+	return taken, x.readAheadEndMillis, nil
 }
 
 // dueBudget is the number and the size of the entries that due can still take.

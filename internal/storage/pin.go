@@ -73,10 +73,13 @@ func (p *Pin) GetReader(id base.GroupID) Reader {
 }
 
 // OpenState returns all records of the group id.
-func (p *Pin) OpenState(id base.GroupID) base.Source {
+func (p *Pin) OpenState(id base.GroupID) base.Source { return p.OpenRange(id, nil, nil) }
+
+// OpenRange returns the records of the group id in [lower, upper). A nil upper means no bound.
+func (p *Pin) OpenRange(id base.GroupID, lower, upper []byte) base.Source {
 	return func(ctx context.Context, visit func(base.Record) error) error {
 		var visitErr error
-		err := p.GetReader(id).Scan(nil, nil, func(key, value []byte) bool {
+		err := p.GetReader(id).Scan(lower, upper, func(key, value []byte) bool {
 			visitErr = visitUnlessDone(ctx, visit, base.Record{Key: key, Value: value})
 			return visitErr == nil
 		})

@@ -220,13 +220,33 @@ func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned R
 func (e *exporter) openState(pin *storage.Pin, group base.GroupID, result *Result) base.Source {
 	return func(ctx context.Context, visit func(base.Record) error) error {
 		var count, sum, squareSum float64
-		err := e.wrapSource(pin.OpenState(group))(ctx, func(stored base.Record) error {
+		err := e.wrapSource(openStateWithoutEvidence(pin, group))(ctx, func(stored base.Record) error {
 			size := float64(len(stored.Key) + len(stored.Value))
 			count, sum, squareSum = count+1, sum+size, squareSum+size*size
 			return visit(stored)
 		})
 		result.SizeDeviation = int64(math.Sqrt(max(squareSum-sum*sum/max(count, 1), 0)))
 		return err
+	}
+}
+
+var errHasEvidence = errors.New("the source has reached the evidence")
+
+// openStateWithoutEvidence seeks past the shard's evidence, which can be most of its bytes and is in no backup.
+func openStateWithoutEvidence(pin *storage.Pin, group base.GroupID) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		var resumeKey []byte
+		err := pin.OpenState(group)(ctx, func(stored base.Record) error {
+			if len(stored.Key) >= record.PrefixLength && record.Kind(stored.Key[2]) == record.KindEvidence {
+				resumeKey = []byte{stored.Key[0], stored.Key[1], byte(record.KindEvidence + 1)}
+				return errHasEvidence
+			}
+			return visit(stored)
+		})
+		if !errors.Is(err, errHasEvidence) {
+			return err
+		}
+		return pin.OpenRange(group, resumeKey, nil)(ctx, visit)
 	}
 }
 

@@ -27,6 +27,8 @@ type UploadPlan struct {
 	MaxBytes int64
 	// NeedsTermEnds asks the members of an attempt for the extended form of EncodeExport.
 	NeedsTermEnds bool `json:",omitempty"`
+	// IsUnpaced is that of StagedGeneration.
+	IsUnpaced bool `json:",omitempty"`
 }
 
 // Send transmits a barrier message, possibly to the coordinator's own node.

@@ -24,6 +24,8 @@ type StagedGeneration struct {
 	Parent *repository.Manifest `json:"parent,omitempty"`
 	// IsEncrypted forbids uploads while the cluster has no recipients.
 	IsEncrypted bool `json:"is_encrypted,omitempty"`
+	// IsUnpaced is set if the cluster has no keys, and so no clients whose latency matters.
+	IsUnpaced bool `json:"is_unpaced,omitempty"`
 }
 
 // stagedUploads has the merges that upload the bases of Header.Staged.
@@ -91,7 +93,7 @@ func (m *Manager) UploadStagedShards(now Clock, generation base.Generation, node
 		return nil, true
 	}
 	m.now, job.UploadPlan = now, m.openUpload()
-	job.requiredVersion = m.version
+	job.requiredVersion, job.IsUnpaced = m.version, staged.IsUnpaced
 	uploads.addJob(job)
 	return m.advance(), false
 }

@@ -18,7 +18,7 @@ func (c *Coordinator) announceStaging(ctx context.Context, operation Operation) 
 	}
 	return c.Snapshots.SetStagedRestore(ctx, snapshot.StagedRestore{
 		Source: repository.Link{ID: operation.SnapshotID, Hash: operation.ManifestHash}, Repository: operation.Repository,
-		Generation: operation.Generation, IsEncrypted: len(operation.Recipients) > 0,
+		Generation: operation.Generation, IsEncrypted: len(operation.Recipients) > 0, IsUnpaced: !operation.HasKeys,
 	})
 }
 

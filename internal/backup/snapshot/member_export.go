@@ -154,6 +154,9 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 	}
 	request.SnapshotID, request.Recipients = plan.ID, plan.Recipients
 	request.Node, request.Engine, request.Pacer = s.member.id, s.config.Engine, s.config.Pacer
+	if plan.IsUnpaced {
+		request.Pacer = nil
+	}
 	request.CheckRepository = func(ctx context.Context) error {
 		err := request.Repository.CheckCluster(ctx, plan.Series)
 		if errors.Is(err, repository.ErrSequenceMissing) {

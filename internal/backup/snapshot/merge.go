@@ -30,6 +30,8 @@ const (
 	coresPerWorker    = 4
 	maxWorkerCount    = 4
 	workerMemoryBytes = 32 << 20
+	// unpacedWorkerFactor multiplies the workers on a node without clients, whose cores and memory are unused.
+	unpacedWorkerFactor = 4
 	// A node answers a poll when its merge ends, or after mergePollDuration.
 	mergePollDuration = time.Second
 	mergeCallTimeout  = 3 * time.Second
@@ -87,6 +89,9 @@ func (s *Service) startMerge(_ context.Context, action catalog.Merge) (admin.Emp
 		}}
 		if action.IsUrgent {
 			request.WorkerCount = min(runtime.GOMAXPROCS(0)/coresPerWorker, int(s.config.Memory.GetLimitBytes()/workerMemoryBytes), maxWorkerCount)
+		}
+		if action.IsUnpaced {
+			request.WorkerCount = min(runtime.GOMAXPROCS(0), unpacedWorkerFactor*max(request.WorkerCount, 1))
 		}
 		merge.results, merge.err = s.upload(ctx, action.UploadPlan, request)
 		merge.err = errors.Join(merge.err, fault.Inject(PointMemberMerge))

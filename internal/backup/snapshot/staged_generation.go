@@ -14,10 +14,11 @@ const parentReadTimeout = 10 * time.Second
 
 // StagedRestore says that a restore is staging Source, from Repository, as Generation.
 type StagedRestore struct {
-	Source      repository.Link
-	Repository  string
-	Generation  base.Generation
-	IsEncrypted bool
+	Source     repository.Link
+	Repository string
+	Generation base.Generation
+	// These are the fields of catalog.StagedGeneration.
+	IsEncrypted, IsUnpaced bool
 }
 
 // SetStagedRestore prepares the chains of a new generation. It must follow Hold. The zero value discards them, after a
@@ -33,7 +34,9 @@ func (s *Service) SetStagedRestore(ctx context.Context, restore StagedRestore) e
 		}
 		c.logFailure("later cuts cannot build on the restored one, so its data is uploaded again", err)
 		return c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			return c.manager.SetStagedGeneration(now, catalog.StagedGeneration{Generation: restore.Generation, Parent: parent, IsEncrypted: restore.IsEncrypted}), nil
+			return c.manager.SetStagedGeneration(now, catalog.StagedGeneration{
+				Generation: restore.Generation, Parent: parent, IsEncrypted: restore.IsEncrypted, IsUnpaced: restore.IsUnpaced,
+			}), nil
 		})
 	})
 	return err

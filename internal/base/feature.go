@@ -37,6 +37,15 @@ const (
 
 	// FeatureIdentityReports is the call that asks a node for the public keys of its age identities.
 	FeatureIdentityReports Feature = 4
+
+	// FeatureRestoredBases is the parent in manifests, and the upload of bases while a restore is staging.
+	FeatureRestoredBases Feature = 4
+
+	// FeatureRestoreSpace is the usable disk space in the answer to the shard query of a restore.
+	FeatureRestoreSpace Feature = 4
+
+	// FeatureCheckpoints is the local checkpoints, their setting, and the databases that a restore clones from them.
+	FeatureCheckpoints Feature = 4
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

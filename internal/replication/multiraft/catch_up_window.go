@@ -11,6 +11,9 @@ const (
 	targetQueueDelay = 10 * time.Millisecond
 	// maxCreditQueueDelay is the queueing delay above which catch-up loses its guaranteed rate.
 	maxCreditQueueDelay = 50 * time.Millisecond
+	// After maxYieldDuration, catch-up gets half as much again, up to maxCompetingQueueDelay. If it shares a bottleneck with
+	// live writes, admission then lowers their rate, because that delay exceeds its target.
+	maxYieldDuration, maxCompetingQueueDelay = 10 * time.Second, 200 * time.Millisecond
 	// windowIdleTimeout is the time without a round trip after which a window's measurements are discarded.
 	windowIdleTimeout = time.Second
 
@@ -33,6 +36,8 @@ type catchUpWindow struct {
 	// queueDelay is the last round trip, which ended at sampleTime, less minRoundTrip.
 	minRoundTrip, queueDelay time.Duration
 	sampleTime, decreaseTime time.Duration
+	// startTime is the end of the first round trip.
+	startTime time.Duration
 }
 
 // getChunkBytes returns the size of the next chunk, or 0 if it has to wait.
@@ -52,7 +57,11 @@ func (w *catchUpWindow) addChunk(byteCount int64) {
 
 // addCredit guarantees a quarter more than the committedBytes, which a current follower would receive too.
 func (w *catchUpWindow) addCredit(committedBytes int64) {
-	if w.queueDelay < maxCreditQueueDelay {
+	maxQueueDelay := maxCreditQueueDelay
+	if w.sampleTime-w.startTime >= maxYieldDuration {
+		maxQueueDelay, committedBytes = maxCompetingQueueDelay, committedBytes*3/2
+	}
+	if w.queueDelay < maxQueueDelay {
 		w.creditBytes = min(w.creditBytes+committedBytes*5/4, maxWindowBytes)
 	}
 }
@@ -61,6 +70,7 @@ func (w *catchUpWindow) addCredit(committedBytes int64) {
 // Within one round trip, the limit grows by up to a half, or shrinks by up to a half.
 func (w *catchUpWindow) observeRoundTrip(byteCount int64, sendTime, now time.Duration) {
 	roundTrip := max(now-sendTime, 1)
+	w.startTime = cmp.Or(w.startTime, now)
 	w.minRoundTrip = min(cmp.Or(w.minRoundTrip, chunkTimeout-maxCreditQueueDelay), roundTrip)
 	w.queueDelay, w.sampleTime = roundTrip-w.minRoundTrip, now
 	switch limitBytes := minChunkBytes + w.extraBytes; {

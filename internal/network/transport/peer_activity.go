@@ -18,7 +18,7 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 	mustPing, isSuspected := link.silence.poll(now, link.receivedFrameCount.Load())
 	isLasting := isSuspected && now.Sub(link.silence.firstPingTime) >= lastingSuspicionDelay
 	mustSend := mustPing && link.silence.takeSend(now, link.current != nil)
-	hasDialFailed := link.current == nil && link.dialBackoff > 0 && now.Sub(link.dialFailedAt) < link.dialBackoff+pingDelay
+	hasDialFailed := link.hasDialFailedLocked(now)
 	link.mu.Unlock()
 	if mustSend {
 		link.send(frame{framePing, make([]byte, 8)}) // No Warm waits for sequence 0.
@@ -27,6 +27,18 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 		t.FailureDetector.recordFailure(node, ErrUnreachable)
 	}
 	return isSuspected || hasDialFailed
+}
+
+// HasDialFailed reports whether node is suspected because it accepts no connection, and not only for its silence.
+func (t *Transport) HasDialFailed(lane Lane, node base.NodeID) bool {
+	link := t.getLink(lane, node)
+	link.mu.Lock()
+	defer link.mu.Unlock()
+	return link.hasDialFailedLocked(time.Now())
+}
+
+func (l *link) hasDialFailedLocked(now time.Time) bool {
+	return l.current == nil && l.dialBackoff > 0 && now.Sub(l.dialFailedAt) < l.dialBackoff+pingDelay
 }
 
 func (t *Transport) readActivity(node base.NodeID) (total PeerActivity) {

@@ -8,11 +8,20 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
+// congestedNetwork reports what TCP does on a full link.
+type congestedNetwork struct{}
+
+func (congestedNetwork) IsCongested() bool { return true }
+
+func (congestedNetwork) CoalesceWrites(time.Duration) {}
+
 // The link can carry the offered writes to one follower, but not to two.
 func TestReturningReplicaCatchesUpBehindAFullLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := runOutage(t, 1, 1000, 1_500_000, 2*time.Second)
-		client, startTime, committedCount := pace.New(pace.Options{}).GetAdmission().NewClient(), o.now, 0
+		admission := pace.New(pace.Options{}).GetAdmission()
+		admission.SetNetwork(congestedNetwork{})
+		client, startTime, committedCount := admission.NewClient(), o.now, 0
 		o.runUntil(time.Minute, "node 3 to catch up", func() bool {
 			time.Sleep(time.Millisecond) // The scripted clock advances as much.
 			if permit := new(pace.Permit); client.TryAdmit(permit, &pace.Write{Cost: pace.ComputeWriteCost(1, o.writeBytes)}) {

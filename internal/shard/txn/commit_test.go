@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -106,10 +107,18 @@ func TestFalseGuardTakesPrecedenceOverAnErrorOnAnEarlierShard(t *testing.T) {
 	c.expectReply(reply, 0, "GUARDFAILED IFEXISTS a", nil)
 }
 
+// dialingNode cannot dial silent nodes, which is why it suspects them at once.
+type dialingNode struct{ *testNode }
+
+func (n dialingNode) HasDialFailed(node base.NodeID) bool { return n.IsSuspected(node) }
+
 func TestSuspectedParticipantGetsEarlyAnswers(t *testing.T) {
 	for _, isLinear := range []bool{false, true} {
 		c := newTestCluster(t, 0, 4)
 		c.prefersLinear = isLinear
+		home := c.findNode([]byte("{d}"))
+		home.core = NewCore(home.id, dialingNode{home}, testRetention)
+		home.machine.HandleEvents = home.core.HandleEvents
 		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
 		silent := c.findNode([]byte("c"))
 		silent.isSilent = true

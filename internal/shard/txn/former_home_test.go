@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -146,17 +145,22 @@ func TestReelectedLeaderAwaitsTheResultOfASingleShardTransaction(t *testing.T) {
 }
 
 // A restart on saturated cores can stall another node for that long.
-func TestKnownIssueBriefStallOfAParticipantGivesUnknown(t *testing.T) {
+func TestBriefStallOfAParticipantGivesNoUnknown(t *testing.T) {
 	c := newTestCluster(t, 0, 4)
 	stalled := c.findNode([]byte("a"))
-	stalled.isSilent = true
-	reply := c.credit("{d}id", "{d}", "a")
-	c.runFor(4 * suspicionDelay)
-	stalled.isSilent = false
-	c.runFor(time.Second)
-	var violation error
-	if errors.Is(reply.err, multiraft.ErrUnknown) {
-		violation = fmt.Errorf("after a stall of %v: %w", 4*suspicionDelay, reply.err)
+	for _, stall := range []struct {
+		id       string
+		duration time.Duration
+		reply    string
+		err      error
+	}{
+		{"{d}first", 4 * suspicionDelay, "OK", nil}, {"{d}repeated", 700 * time.Millisecond, "OK", nil},
+		{"{d}failure", 2 * time.Second, "", multiraft.ErrUnknown}, {"{d}later", stallTimeout + TickInterval, "", multiraft.ErrUnknown},
+	} {
+		stalled.isSilent = true
+		reply := c.credit(stall.id, "{d}", "a")
+		c.runFor(stall.duration)
+		stalled.isSilent = false
+		c.expectReply(reply, time.Second, stall.reply, stall.err)
 	}
-	testkit.ExpectFailure(t, violation)
 }

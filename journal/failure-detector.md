@@ -29,3 +29,16 @@ in `health`, because they need a second opinion: a node cannot tell a dead link 
 | **Mark it only if its successors have room,** if every ping is late, or if it alone keeps being blamed | Kept. It replaces a fixed 45 s between marks. |
 
 The rejected options were not built.
+
+## Figures
+
+`go run ./benchmarks failures/failover` on four shared cores, alternating 5d2dd29 and 7b902cd three times, with a member and the coordinator as the faulty node:
+
+| Failover, ms: median and range | Before | After |
+|---|---|---|
+| Killed | 55 (41 to 82) | 47 (32 to 81) |
+| Frozen | 919 (891 to 1,162) | 934 (850 to 1,019) |
+| Cut off | 900 (821 to 981) | 916 (881 to 1,028) |
+
+With the admission control, 25 s at three times the peak caused no election in `overload/three-times-peak`, `three-times-peak-merchant` or `immediate-resends`, one run each
+on the same cores. The rule for slow marks was not measured by itself, nor with the disk or the network as the limit.

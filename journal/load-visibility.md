@@ -15,3 +15,8 @@ With 8,000 writes a second on one key, the console named nothing. Scans and user
 
 The keys need a call to every node, so the console polls them less often in a large cluster, and each node then lists fewer.
 `INFO` has no `expired_keys`, and counts every error reply under `failed_calls`.
+
+## Cost
+
+`BenchmarkCommand` has no replication or storage. With 256 commands in flight, five alternating runs gave 668 ns a `SET` before (585 to 744) and 683 ns after (638 to 703).
+A `TXN` took 2,355 ns (2,239 to 2,776) and 2,304 ns (2,077 to 2,772).

@@ -94,7 +94,7 @@ func (c *checkpointScheduler) runStep() error {
 		c.flushTime, c.isFlushing, c.lastTime = time.Time{}, false, time.Now()
 		return s.createCheckpoint(*policy)
 	case c.flushTime.IsZero() && c.measureBacklog().isDue(policy.Window):
-		c.flushTime = time.Now().Add(rand.N(policy.MaxDelay+1) - maintenanceInterval)
+		c.flushTime = time.Now().Add(rand.N(min(policy.MaxDelay, policy.Window/minCheckpointsPerWindow)+1) - maintenanceInterval)
 	}
 	if !c.isFlushing && !c.flushTime.IsZero() && time.Now().After(c.flushTime) {
 		c.isFlushing = true

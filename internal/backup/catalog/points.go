@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -18,6 +19,8 @@ const (
 	uploadInterval = time.Minute
 	// gapTolerance, plus two periods, is the longest time between points that is not a gap.
 	gapTolerance = 10 * time.Second
+	// ReservationDuration is below gapTolerance.
+	ReservationDuration = 5 * time.Second
 )
 
 // pointSchedule times the attempts that no request asks for.
@@ -30,6 +33,9 @@ type pointSchedule struct {
 	lastAttemptTime   time.Duration
 	// pointFailure is why the last attempt failed, if it did.
 	pointFailure string
+	// No point of reservedGeneration starts before reservationEnd.
+	reservedGeneration base.Generation
+	reservationEnd     time.Duration
 }
 
 // GetPointFailure returns why recovery points are lagging, or "".
@@ -38,6 +44,17 @@ func (m *Manager) GetPointFailure() string {
 		return truncateText(m.statementError.Error())
 	}
 	return m.attempts.points.pointFailure
+}
+
+// ReserveBarrier keeps the next ReservationDuration free of new recovery points, unless the generation changes.
+func (m *Manager) ReserveBarrier(now Clock) {
+	points := &m.attempts.points
+	points.reservedGeneration, points.reservationEnd = m.cluster.Generation, now.Monotonic+ReservationDuration
+}
+
+// GetRequestDelay returns how long a new request would wait for its attempt. That is unknown while another one runs.
+func (m *Manager) GetRequestDelay(now Clock) (delay time.Duration, isKnown bool) {
+	return max(m.attempts.retries.nextStartTime-now.Monotonic, 0), m.attempts.step == stepIdle
 }
 
 // advancePoints starts a new period when one is due.
@@ -58,6 +75,8 @@ func (p *pointSchedule) getPointDeadline(areMergesFinished bool) time.Duration {
 	switch {
 	case p.catalog.Head.Number == 0:
 		return barrier.Never
+	case p.cluster.Generation == p.reservedGeneration && p.now.Monotonic < p.reservationEnd:
+		return p.reservationEnd
 	case settings.RecoveryInterval != 0 && p.pointAttemptCount < maxPointAttemptCount && !p.wouldDelaySchedule():
 		return 0
 	case settings.RecoveryInterval != 0:

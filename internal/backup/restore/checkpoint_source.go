@@ -68,27 +68,22 @@ type checkpointSource struct {
 	silentNodes sync.Map
 }
 
-// openCheckpointSource opens the newest of the checkpoints that serve most shards of request, and makes it answer the
+// openCheckpointSource opens the best checkpoint for request, if there is one, and makes it answer the
 // queries of snapshot and of other nodes. The caller closes the reader.
 func (s *Service) openCheckpointSource(ctx context.Context, snapshot *contents.Snapshot, request StageRequest) *checkpointSource {
 	source := &checkpointSource{service: s, snapshot: snapshot}
 	candidates := newCheckpointTarget(snapshot.Manifest).selectCheckpoints(s.Engine)
-	slices.Reverse(candidates)
-	deltas := map[*storage.Checkpoint]map[base.ShardID]*contents.Delta{}
-	for _, checkpoint := range candidates {
-		deltas[checkpoint] = findDeltas(ctx, snapshot, checkpoint, request.Shards)
-	}
-	slices.SortStableFunc(candidates, func(first, second *storage.Checkpoint) int { return len(deltas[second]) - len(deltas[first]) })
-	for _, checkpoint := range candidates {
-		if len(deltas[checkpoint]) == 0 {
+	for source.reader == nil {
+		checkpoint, deltas := selectBestCheckpoint(ctx, snapshot, candidates, request.Shards)
+		if checkpoint == nil {
 			break
 		}
-		reader, err := s.Engine.OpenCheckpoint(checkpoint)
-		if err == nil {
-			source.reader, source.deltas = reader, deltas[checkpoint]
-			break
+		if reader, err := s.Engine.OpenCheckpoint(checkpoint); err == nil {
+			source.reader, source.deltas = reader, deltas
+		} else {
+			s.Logger.Warn("a checkpoint is unusable", "error", err.Error())
+			candidates = slices.DeleteFunc(candidates, func(other *storage.Checkpoint) bool { return other == checkpoint })
 		}
-		s.Logger.Warn("a checkpoint is unusable", "error", err.Error())
 	}
 	for shard, delta := range source.deltas {
 		delta.Earlier = source.reader.GetReplica(shard)
@@ -96,6 +91,24 @@ func (s *Service) openCheckpointSource(ctx context.Context, snapshot *contents.S
 	snapshot.DelegateQueries(source.answerQuery)
 	s.checkpointSource.Store(source)
 	return source
+}
+
+// selectBestCheckpoint returns the newest of the candidates that serve most shards, or nil. It tries two from before the
+// time of the cut, because this node's clock may be behind.
+func selectBestCheckpoint(ctx context.Context, snapshot *contents.Snapshot, candidates []*storage.Checkpoint, shards []AssignedShard) (best *storage.Checkpoint, bestDeltas map[base.ShardID]*contents.Delta) {
+	earlierCount := 0
+	for _, checkpoint := range slices.Backward(candidates) {
+		if deltas := findDeltas(ctx, snapshot, checkpoint, shards); len(deltas) > len(bestDeltas) {
+			best, bestDeltas = checkpoint, deltas
+		}
+		if checkpoint.Time.Before(snapshot.Manifest.CutTime) {
+			earlierCount++
+		}
+		if len(bestDeltas) == len(shards) || earlierCount == 2 {
+			break
+		}
+	}
+	return best, bestDeltas
 }
 
 // findDeltas leaves out the shards whose chains are unreadable. Staging them in another way reports that.

@@ -79,6 +79,8 @@ type Snapshots interface {
 	RecordRestore(ctx context.Context, restore snapshot.RestoreRecord) error
 	SetStagedRestore(ctx context.Context, restore snapshot.StagedRestore) error
 	UploadStagedShards(ctx context.Context, generation base.Generation, node base.NodeID, shards []base.ShardID) (isDone bool, err error)
+	CheckLatestCut(ctx context.Context)
+	ReserveBarrier(ctx context.Context) error
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error
 	ReleaseHold(ctx context.Context, id, reason string) error

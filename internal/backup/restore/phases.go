@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
@@ -111,12 +110,8 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			operation.IsResumable = true
 			return err
 		}
-		if operation.needsSafetySnapshot() && operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
-			if _, err := takeSnapshot(ctx, *operation, "base", c.Snapshots.CreatePoint); err != nil {
-				return err
-			}
-			// The next barrier may have to wait this long, which must not happen behind the fence.
-			sleep(ctx, c, barrier.MinHoldInterval)
+		if err := c.prepareSafetySnapshot(ctx, *operation); err != nil {
+			return err
 		}
 		operation.State, operation.FenceTime = StateFencing, c.GetWallTime()
 
@@ -185,6 +180,27 @@ func (o Operation) needsSafetySnapshot() bool {
 
 func (o Operation) needsSalvage() bool {
 	return o.UnavailableShardCount > 0 && o.Request.SafetySnapshot != SafetyNever
+}
+
+// prepareSafetySnapshot does the work and the waiting that would otherwise happen behind the fence.
+func (c *Coordinator) prepareSafetySnapshot(ctx context.Context, operation Operation) error {
+	if !operation.needsSafetySnapshot() {
+		return nil
+	}
+	checked := make(chan struct{})
+	c.Go(func() {
+		defer close(checked)
+		c.Snapshots.CheckLatestCut(ctx)
+	})
+	if operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
+		if _, err := takeSnapshot(ctx, operation, "base", c.Snapshots.CreatePoint); err != nil {
+			return err
+		}
+	}
+	if err := c.Wait(ctx, checked); err != nil {
+		return err
+	}
+	return c.Snapshots.ReserveBarrier(ctx)
 }
 
 // takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.

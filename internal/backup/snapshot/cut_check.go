@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
@@ -65,12 +66,51 @@ func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.
 // object. It asks for a scrub of that object, and passes the shards with damaged packs to onDamage, unless that is nil.
 // A new cut waits for the scrub of an object whose reads still fail at the end of the check.
 func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
+	scope := checkScope{duration: pieceCheckDuration, timeout: pieceCheckTimeout}
+	if manifest.Kind == repository.KindSafety && onDamage != nil {
+		scope.afterNumber = c.checkedCutNumber.Swap(0)
+	}
+	return c.checkObjectsInScope(ctx, store, manifest, scope, onDamage)
+}
+
+// checkScope limits a check to the packs of the uploads after afterNumber. duration and timeout limit its reads.
+type checkScope struct {
+	afterNumber       uint64
+	duration, timeout time.Duration
+}
+
+func (s checkScope) hasPack(pack repository.Pack) bool {
+	_, number, err := repository.ParseID(pack.SnapshotID)
+	return err != nil || number > s.afterNumber
+}
+
+// CheckLatestCut checks the objects on which a safety snapshot will build. If it finds no damage, that snapshot checks
+// only later ones, because clients are refused meanwhile. Its reads take about as long as the wait between two barriers.
+func (s *Service) CheckLatestCut(ctx context.Context) {
+	number, _ := runOnCoordinator(ctx, s, func(c *coordinator) (uint64, error) {
+		header := c.getHeader()
+		store, head, err := c.openStatement(ctx, header.GetTarget(), header.Head)
+		if err != nil || head.Manifest == nil || head.Manifest.Generation != c.system.GetTopology().Generation {
+			return 0, err
+		}
+		startTime, scope := time.Now(), checkScope{duration: barrier.MinHoldInterval / 2, timeout: barrier.MinHoldInterval}
+		err = c.checkObjectsInScope(ctx, store, *head.Manifest, scope, c.resetChains)
+		if err != nil || len(store.ListFailingObjects(startTime)) > 0 {
+			return 0, err
+		}
+		_, number, err := repository.ParseID(head.Manifest.ID)
+		return number, err
+	})
+	s.checkedCutNumber.Store(number)
+}
+
+func (c *coordinator) checkObjectsInScope(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope, onDamage func(map[base.ShardID]bool)) error {
 	var missing cutDamage
 	var listErr error
 	var listing sync.WaitGroup
 	startTime := time.Now()
-	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, pieceCheckTimeout) })
-	damage, err := c.findCorruptPacksInTime(ctx, store, manifest)
+	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, scope, pieceCheckTimeout) })
+	damage, err := c.findCorruptPacksInTime(ctx, store, manifest, scope)
 	listing.Wait()
 	if repository.IsDamage(listErr) || missing.paths != nil {
 		damage, err = missing, listErr
@@ -97,7 +137,7 @@ func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.R
 	if c.isPresenceCheckSlow.Load() || int64(startTime) < c.pointCheckTime.Load() {
 		return nil
 	}
-	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, maxPresenceCheckDuration)
+	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, checkScope{}, maxPresenceCheckDuration)
 	listingInterval := pointListingInterval
 	if driver.IsS3(c.getHeader().Repository) {
 		listingInterval = billedListingInterval
@@ -135,10 +175,10 @@ func (c *coordinator) handleCutDamage(ctx context.Context, store *repository.Rep
 	return fmt.Errorf("%d shards need damaged packs: %s: %w", len(damage.shards), damage.reason, base.ErrCorrupt)
 }
 
-func findMissingPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest, timeout time.Duration) (_ cutDamage, isComplete bool, _ error) {
+func findMissingPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope, timeout time.Duration) (_ cutDamage, isComplete bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	damage, err := findMissingPacks(ctx, store, manifest)
+	damage, err := findMissingPacks(ctx, store, manifest, scope)
 	if ctx.Err() != nil {
 		return cutDamage{}, false, nil
 	}
@@ -146,11 +186,13 @@ func findMissingPacksInTime(ctx context.Context, store *repository.Repository, m
 }
 
 // findMissingPacks uses listings alone.
-func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (damage cutDamage, err error) {
+func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) (damage cutDamage, err error) {
 	shardsByPack, isListed := map[repository.Pack][]base.ShardID{}, map[string]bool{}
 	err = store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) error {
 		for _, piece := range shard.Pieces {
-			shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
+			if scope.hasPack(piece.Pack) {
+				shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
+			}
 		}
 		return nil
 	})
@@ -168,9 +210,9 @@ func findMissingPacks(ctx context.Context, store *repository.Repository, manifes
 // findCorruptPacksInTime has the nodes read the pieces of manifest. It starts with the shard at which the previous
 // check ran out of time, and skips a piece that one node cannot read in time. After a timeout it skips
 // all that take long at the scrub's rate, so that a slow repository still has its small pieces checked.
-func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (damage cutDamage, err error) {
+func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) (damage cutDamage, err error) {
 	header, startTime := c.getHeader(), time.Now()
-	checkContext, cancel := context.WithTimeout(ctx, pieceCheckTimeout)
+	checkContext, cancel := context.WithTimeout(ctx, scope.timeout)
 	defer cancel()
 	checker := c.newPieceChecker(&header, true)
 	maxPieceBytes := checker.batch.BytesPerSecond * int64(pieceCheckDuration/time.Second)
@@ -184,7 +226,10 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 	owners, isPartial := map[pieceKey]owner{}, false
 	addShard := func(shard repository.Shard) error {
 		for _, piece := range shard.Pieces {
-			if time.Since(startTime) > pieceCheckDuration {
+			if !scope.hasPack(piece.Pack) {
+				continue
+			}
+			if time.Since(startTime) > scope.duration {
 				c.checkedShardCount.Store(int64(shard.ID))
 				return errPieceCheckEnded
 			}
@@ -212,9 +257,9 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 		isPartial, err = true, nil
 	}
 	err = cmp.Or(err, checker.waitForBatches(checkContext))
-	if err != nil && !repository.IsDamage(err) && time.Since(startTime) >= pieceCheckTimeout {
+	if err != nil && !repository.IsDamage(err) && time.Since(startTime) >= scope.timeout {
 		isPartial, err = true, ctx.Err()
-		c.hasPieceCheckTimedOut.Store(true)
+		c.hasPieceCheckTimedOut.Store(scope.timeout == pieceCheckTimeout)
 	}
 	if isPartial {
 		c.config.Logger.Info("the check of a new snapshot left some of its pieces to the scrub", "snapshot", manifest.ID, "checked_bytes", checker.checkedBytes)

@@ -71,6 +71,9 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		termEnds[group] = m.config.Host.ListTermEnds(group) // The replica can move away during the upload.
 	}
 	stagger := min(staggerPerNode*time.Duration(len(m.config.Member.GetTopology().Nodes)), maxStagger)
+	if m.config.Store.AreFenced(barrier.ListGroups(action.Generation, action.Leaderships)) {
+		stagger, plan.IsUnpaced = 0, true // Clients are refused until this export has ended.
+	}
 	if err := syncutil.Sleep(ctx, rand.N(stagger+1)); err != nil {
 		return err
 	}

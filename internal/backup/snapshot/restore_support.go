@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -19,6 +20,24 @@ import (
 // CreatePoint takes a cut that is no snapshot, and waits for the outcome. No client can submit or wait for its request.
 func (s *Service) CreatePoint(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return s.createInternalSnapshot(ctx, catalog.PointRequestPrefix+requestID, maxAttempts)
+}
+
+// ReserveBarrier returns once a snapshot could start at once, and keeps it so for a few seconds. It does not wait for a long export.
+func (s *Service) ReserveBarrier(ctx context.Context) error {
+	delay, err := runOnCoordinator(ctx, s, func(c *coordinator) (delay time.Duration, err error) {
+		c.handle(func(now catalog.Clock) []catalog.Action { c.manager.ReserveBarrier(now); return nil })
+		waitContext, cancel := context.WithTimeout(ctx, catalog.ReservationDuration/2)
+		defer cancel()
+		_ = c.waitUntil(waitContext, func() (isKnown bool) { // The next request reports the end of the term.
+			delay, isKnown = c.manager.GetRequestDelay(c.readClock())
+			return isKnown
+		})
+		return delay, nil
+	})
+	if err != nil {
+		return err
+	}
+	return syncutil.Sleep(ctx, delay)
 }
 
 // CreateSafetySnapshot takes a snapshot of the data that a restore replaces. Retention never deletes it.

@@ -25,7 +25,9 @@ type modelCluster struct {
 	// kind defaults to repository.KindPoint. isIdle turns the random steps and merges off.
 	kind   repository.Kind
 	isIdle bool
-	parent *repository.Manifest
+	// exportsFromPreviousMark makes an increment overlap the merge that its cut adopts.
+	exportsFromPreviousMark bool
+	parent                  *repository.Manifest
 
 	generation   base.Generation
 	shards       []*modelShard
@@ -224,6 +226,9 @@ func (m *modelCluster) writePiece(shard *modelShard, afterIndex, overlapCount ui
 
 func (m *modelCluster) exportShard(shard *modelShard) {
 	afterIndex, overlapCount, extra := max(shard.entry.AfterIndex, shard.mergeIndex), uint64(0), map[string][]byte{}
+	if m.exportsFromPreviousMark {
+		afterIndex = shard.entry.AfterIndex
+	}
 	shard.entry.ClockMillis = shard.header.ClockMillis + m.random.Int64N(2)
 	if m.random.IntN(6) == 0 {
 		shard.entry.Term, overlapCount = shard.entry.Term+1, 50

@@ -37,14 +37,21 @@ type Delta struct {
 
 // FindDelta returns the Delta of the shard id for a state that has applied the entry at index, of term. The caller vouches
 // that the cut is one of that replica's cluster and generation. The result is nil if the cut does not include that
-// entry, or if its chain has a later base, which lacks the tombstones.
+// entry, or if only a base, which lacks the tombstones, has some of the later changes.
 func (s *Snapshot) FindDelta(ctx context.Context, id base.ShardID, index, term uint64) (*Delta, error) {
 	shard, err := s.ReadShard(ctx, id)
 	index = max(index, repository.StagedIndex)
-	if err != nil || !includesEntry(shard, index, term) || len(shard.Pieces) == 0 || shard.Pieces[0].AppliedIndex > index {
+	pieces := shard.Pieces
+	if err != nil || !includesEntry(shard, index, term) || len(pieces) == 0 {
 		return nil, s.wrapError(id, err)
 	}
-	return &Delta{snapshot: s, shard: shard, pieces: selectPiecesAfter(shard.Pieces, index)}, nil
+	if pieces[0].AppliedIndex > index && pieces[0].Length >= s.minSkippedBaseBytes {
+		pieces, err = s.extendPreviousChain(ctx, shard)
+	}
+	if len(pieces) == 0 || pieces[0].AppliedIndex > index {
+		return nil, s.wrapError(id, err)
+	}
+	return &Delta{snapshot: s, shard: shard, pieces: selectPiecesAfter(pieces, index)}, nil
 }
 
 // includesEntry reports whether the log of shard had the entry at index, of term. `shard recover` may have discarded

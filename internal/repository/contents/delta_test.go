@@ -57,6 +57,7 @@ func (m *modelCluster) patchCheckpoint(manifest repository.Manifest, checkpoint 
 	ctx, id := m.t.Context(), checkpoint.entry.ID
 	cut, err := OpenManifest(ctx, m.source, manifest)
 	mustSucceed(m.t, err)
+	cut.minSkippedBaseBytes = 0
 	delta, err := cut.FindDelta(ctx, id, checkpoint.entry.AppliedIndex, checkpoint.entry.Term)
 	if mustSucceed(m.t, err); delta == nil {
 		return nil
@@ -87,9 +88,9 @@ func (m *modelCluster) patchCheckpoint(manifest repository.Manifest, checkpoint 
 
 func TestPatchedCheckpointEqualsAFullScanOfTheCut(t *testing.T) {
 	t.Parallel()
-	patchedCount := 0
+	patchedCount, skippedBaseCount := 0, 0
 	for seed := range uint64(3) {
-		m := &modelCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), source: createRepository(t)}
+		m := &modelCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), source: createRepository(t), exportsFromPreviousMark: seed > 0}
 		m.startGeneration(1 + int(seed%3))
 		var checkpoints []modelCheckpoint
 		for cutNumber := range 24 {
@@ -104,6 +105,9 @@ func TestPatchedCheckpointEqualsAFullScanOfTheCut(t *testing.T) {
 				if patched == nil {
 					continue
 				}
+				if shard, _ := cut.ReadShard(t.Context(), checkpoint.entry.ID); shard.Pieces[0].AppliedIndex > checkpoint.entry.AppliedIndex {
+					skippedBaseCount++
+				}
 				expected := recordMap{string(record.AppendKey(nil, slots.start, record.KindHeader, nil)): []byte("header")}
 				mustSucceed(t, cut.ScanRecords(t.Context(), slots.start, slots.end, expected.Set))
 				if patchedCount++; !maps.EqualFunc(patched, expected, bytes.Equal) {
@@ -116,8 +120,8 @@ func TestPatchedCheckpointEqualsAFullScanOfTheCut(t *testing.T) {
 			}
 		}
 	}
-	if patchedCount < 300 {
-		t.Errorf("%d checkpoints had a delta, expected at least 300", patchedCount)
+	if patchedCount < 300 || skippedBaseCount < 10 {
+		t.Errorf("%d checkpoints had a delta, %d of them across a base, expected at least 300 and 10", patchedCount, skippedBaseCount)
 	}
 }
 

@@ -37,6 +37,7 @@ type Snapshot struct {
 	states             []lazyValue[*record.ShardState]
 	pendingStates      *repository.Cache[base.ShardID, *pendingState]
 	grantedIDs         lazyValue[[][]byte]
+	recentPoints       lazyValue[[]repository.Manifest]
 	// These caches are nil without FollowCut. The keys of chainBatches are first shards, and the others the last pieces of chains.
 	chainBatches                   *repository.Cache[base.ShardID, []repository.Shard]
 	shardRecords, inheritedRecords *repository.Cache[repository.Piece, shardRecords]
@@ -45,8 +46,8 @@ type Snapshot struct {
 	parentPieces []lazyValue[repository.Piece]
 	// scanBufferBytes is 0 unless SetScanBufferBytes has set it.
 	scanBufferBytes int64
-	// exactComparisonBytes is the constant of that name, except in tests.
-	exactComparisonBytes int64
+	// These are the constants of the same names, except in tests.
+	exactComparisonBytes, minSkippedBaseBytes int64
 	// format1Shards has all shards of format 1, whose tables can only be read whole.
 	format1Shards []repository.Shard
 	lookupTokens  chan struct{}
@@ -84,9 +85,10 @@ func OpenLink(ctx context.Context, source *repository.Repository, link repositor
 func OpenManifest(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*Snapshot, error) {
 	snapshot := &Snapshot{
 		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes), exactComparisonBytes: exactComparisonBytes,
-		chains:        repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
-		pendingStates: repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
-		states:        make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
+		minSkippedBaseBytes: minSkippedBaseBytes,
+		chains:              repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
+		pendingStates:       repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
+		states:              make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
 	}
 	if manifest.Parent != nil {
 		parent, err := OpenManifest(ctx, snapshot.repository, *manifest.Parent)

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"slices"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -62,4 +64,14 @@ func (m *Machine) unfence(epoch uint64) {
 		m.records.header.FenceEpoch, m.records.header.IsFenced = epoch, false
 		m.records.storeHeader()
 	}
+}
+
+// AreFenced reports whether the local replica of each of groups has applied a fence.
+func (s *Service) AreFenced(groups []base.GroupID) bool {
+	s.shardsMutex.RLock()
+	defer s.shardsMutex.RUnlock()
+	return !slices.ContainsFunc(groups, func(group base.GroupID) bool {
+		local := s.shards[group]
+		return local == nil || !local.records.getPublishedHeader().IsFenced
+	})
 }

@@ -168,6 +168,16 @@ func (n restoreNode) CreatePoint(ctx context.Context, requestID string, maxAttem
 	return n.runSnapshotRequest(ctx, catalog.InternalRequestPrefix+requestID, maxAttempts)
 }
 
+func (restoreNode) CheckLatestCut(context.Context) {}
+
+func (n restoreNode) ReserveBarrier(ctx context.Context) error {
+	_, err := n.updateCatalog(ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
+		m.ReserveBarrier(n.readClock())
+		return nil, nil
+	})
+	return err
+}
+
 func (n restoreNode) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return n.runSnapshotRequest(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
 }

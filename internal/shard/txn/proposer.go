@@ -58,9 +58,6 @@ type proposalQueue struct {
 	last     *batch
 	deadline time.Duration
 	isDue    bool
-	// runningCount counts the proposed batches without a result. isHeld means that due actions wait for one of them.
-	runningCount int
-	isHeld       bool
 	// timeLagMillis is the result of GetMaxTimeLagMillis for the input that starts before timeLagExpiryTime.
 	timeLagMillis     int64
 	timeLagExpiryTime time.Duration
@@ -168,19 +165,10 @@ func (p *proposer) expedite(group base.GroupID) { p.markDue(p.queues[group]) }
 
 func (p *proposer) flush() {
 	for _, queue := range p.due {
-		queue.isDue, queue.isHeld = false, p.mustHold(queue)
-		if !queue.isHeld {
-			p.flushQueue(queue)
-		}
+		queue.isDue = false
+		p.flushQueue(queue)
 	}
 	p.due = p.due[:0]
-}
-
-const maxRunningCount = 2
-
-// mustHold reports whether the due actions of queue wait for a running batch, in order to share an entry with later ones.
-func (p *proposer) mustHold(queue *proposalQueue) bool {
-	return queue.runningCount >= maxRunningCount && p.now < queue.deadline+TickInterval
 }
 
 // flushQueue proposes one command, unless a read hold separates the actions.
@@ -227,7 +215,6 @@ func (b *batch) isEssential() bool { return b.finishingBytes == len(b.command) }
 func (p *proposer) proposeBatch(proposed *batch) {
 	if queue := p.queues[proposed.group]; queue != nil {
 		queue.last = proposed
-		queue.runningCount++
 	}
 	kv.SetActionsTime(proposed.command, p.GetTimeMillis(proposed.group))
 	proposed.usesReserve = !proposed.isEssential() && p.reserves.tryUse(proposed)
@@ -236,14 +223,8 @@ func (p *proposer) proposeBatch(proposed *batch) {
 
 func (p *proposer) finishBatch(proposed *batch, results kv.Result, err error) {
 	p.updateTime()
-	if queue := p.queues[proposed.group]; queue != nil {
-		queue.runningCount--
-		if queue.last == proposed {
-			queue.last = nil
-		}
-		if queue.isHeld {
-			p.markDue(queue)
-		}
+	if queue := p.queues[proposed.group]; queue != nil && queue.last == proposed {
+		queue.last = nil
 	}
 	if !proposed.isEssential() && !proposed.usesReserve {
 		p.reserves.noteResult(proposed.group, err)
@@ -278,7 +259,7 @@ func (p *proposer) tick() (isActive bool) {
 		if !isEmpty && (p.now >= queue.deadline || len(queue.delayed) > 0) {
 			p.markDue(queue)
 		}
-		isIdle := isEmpty && !queue.isDue && queue.runningCount == 0 && p.now >= queue.deadline+releaseLogDelay
+		isIdle := isEmpty && !queue.isDue && p.now >= queue.deadline+releaseLogDelay
 		if isIdle {
 			delete(p.queues, queue.group)
 		}

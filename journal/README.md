@@ -107,6 +107,7 @@ Each file records one decision: the problem, the options with their figures, and
 ## Storage
 
 - [The write-back table](write-back-table.md)
+- [Tiered compaction, and the engine's cost of a transfer](tiered-compaction.md)
 - [Reads from disk](reads-from-disk.md)
 - [Expiry, SCAN and DBSIZE without a read in SET](expiry-and-scan.md)
 - [SCAN after deletions, and DBSIZE](scan-and-count-cost.md)

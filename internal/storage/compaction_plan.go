@@ -15,8 +15,8 @@ const (
 	minRunBytes = 64 << 10
 	// minEvictedRunCount keeps a level 0 with a tiny limit from passing on each flush by itself.
 	minEvictedRunCount = 4
-	// A scan spends as much time in each run as merging entriesPerSeek entries takes.
-	entriesPerSeek = 32
+	// A scan's seek in one run is worth the merge of entriesPerSeek entries. That takes four times as long, but delays no client.
+	entriesPerSeek = 128
 	// entriesPerMerge is the fixed cost of a merge, in the same unit.
 	entriesPerMerge    = 16 << 10
 	minScannedRunCount = 3

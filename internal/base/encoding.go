@@ -74,6 +74,11 @@ func (d *Decoder) FailWith(err error) { d.err, d.remaining = cmp.Or(d.err, err),
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
+	if len(d.remaining) > 0 && d.remaining[0] < 0x80 {
+		value := d.remaining[0]
+		d.remaining = d.remaining[1:]
+		return uint64(value)
+	}
 	value, length := binary.Uvarint(d.remaining)
 	if length <= 0 {
 		d.Fail("integer")
@@ -127,6 +132,11 @@ func (d *Decoder) ReadVersionInRange(format string, oldest, newest uint8) uint8 
 
 // ReadBytes reads a field written by AppendBytes.
 func (d *Decoder) ReadBytes() []byte {
+	if data := d.remaining; len(data) > 0 && int(data[0]) < min(len(data), 0x80) {
+		end := 1 + int(data[0])
+		d.remaining = d.remaining[end:]
+		return data[1:end:end]
+	}
 	length := d.ReadCount()
 	value := d.remaining[:length:length]
 	d.remaining = d.remaining[length:]

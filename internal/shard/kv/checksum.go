@@ -31,10 +31,9 @@ func (r *shardRecords) computeOwnTerm(key AttemptKey) record.Checksum {
 	return record.ComputeTerm(key.Slot, key.GetAttempt(r.group), r.startSlot)
 }
 
-// countCommit accompanies the committed record of the attempt key, whose home is this shard.
-func (r *shardRecords) countCommit(key AttemptKey, participants []record.Participant) {
-	attempt := key.GetAttempt(r.group)
-	r.addToSum(-record.SumTerms(key.Slot, attempt, participants))
+// countCommit accompanies the committed record of attempt, whose home is this shard. termSum is its record.SumTerms.
+func (r *shardRecords) countCommit(attempt record.Attempt, termSum record.Checksum) {
+	r.addToSum(-termSum)
 	if attempt.IsCounted() && attempt.Compare(r.header.LastCommit) > 0 {
 		r.header.LastCommit, r.isSumChanged = attempt, true
 	}

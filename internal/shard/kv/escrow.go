@@ -22,8 +22,9 @@ type evaluator struct {
 
 // evaluation is the outcome of the operations of one transaction on one shard.
 type evaluation struct {
-	// effects is valid until the next evaluation.
-	effects []record.Effect
+	// effects is valid until the next evaluation, and so is counters, which describes the key of each.
+	effects  []record.Effect
+	counters []knownCounter
 	// isBlocked means that the outcome depends on pending intents or on earlier waiters.
 	isBlocked bool
 	// isExpiring means that the key of an operation with MayOvertake has an expiry in the future, or is near an overflow.
@@ -79,7 +80,7 @@ func (e *evaluator) evaluateOperations(operations []Operation, self *waiter) eva
 		}
 	}
 	slices.SortStableFunc(operations, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
-	outcome := evaluation{effects: e.exec.effects[:0]}
+	outcome := evaluation{effects: e.exec.effects[:0], counters: e.exec.counters[:0]}
 	for len(operations) > 0 {
 		count := 1
 		for count < len(operations) && bytes.Equal(operations[count].Key, operations[0].Key) {
@@ -91,12 +92,15 @@ func (e *evaluator) evaluateOperations(operations []Operation, self *waiter) eva
 	if outcome.failure != nil && outcome.failureRank < MaxStepCount {
 		outcome.isBlocked = false
 	}
-	e.exec.effects = outcome.effects
+	e.exec.effects, e.exec.counters = outcome.effects, outcome.counters
 	return outcome
 }
 
 func (e *evaluator) evaluateKey(operations []Operation, outcome *evaluation) {
 	effect, needsValue := summarizeOperations(operations)
+	if e.exec.isVersion4 && isSetWithExpiry(operations) {
+		needsValue = false
+	}
 	keyLock := e.locks.find(effect.Key)
 	hasHolders := keyLock != nil && keyLock.holderCount > 0
 	if hasHolders && !canShareKey(keyLock.kind, effect.Kind) {
@@ -130,9 +134,18 @@ func (e *evaluator) evaluateKey(operations []Operation, outcome *evaluation) {
 	outcome.outputBytes, outcome.keyBytes = outcome.outputBytes+len(effect.Value.Data), outcome.keyBytes+len(effect.Key)
 	if outcome.outputBytes > maxRequestOutputBytes || (e.exec.isVersion3 && outcome.outputBytes+outcome.keyBytes > maxEffectBytes) {
 		outcome.addError(&operations[0], replyOutputTooLarge)
-	} else {
-		outcome.effects = append(outcome.effects, effect)
+		return
 	}
+	var counter knownCounter
+	if found && effect.Kind.IsEscrow() {
+		counter = e.values.describeCounter(value)
+	}
+	outcome.effects, outcome.counters = append(outcome.effects, effect), append(outcome.counters, counter)
+}
+
+// isSetWithExpiry reports whether operations replace the value and the expiry of their key, whatever those are.
+func isSetWithExpiry(operations []Operation) bool {
+	return len(operations) == 2 && operations[0].Code == CodeSet && operations[1].Code == CodeExpire
 }
 
 // isNearOverflow reports whether effect and the intents of keyLock, which may be nil, can take value into

@@ -29,23 +29,23 @@ type execution struct {
 // commandBuffers is the scratch space of one command.
 type commandBuffers struct {
 	effects                                    []record.Effect
+	counters                                   []knownCounter
 	keyBuffer, valueBuffer, evidence, votePage []byte
 	// valueKey is the last result of formatValueKey.
 	valueKey []byte
 }
 
-// trim drops the references to log buffers, and what a node with many shards cannot afford to keep for each.
-func (b *commandBuffers) trim() {
-	const maxBufferBytes = 1 << 10
+// A node has a Machine for each replica, but only about one lookahead for each core.
+const maxMachineBufferBytes, maxLookaheadBufferBytes = 1 << 10, 256 << 10
+
+// trim drops the references to log buffers, and the buffers of over maxBufferBytes.
+func (b *commandBuffers) trim(maxBufferBytes int) {
 	if cap(b.effects) > maxRetainedListLength {
-		b.effects = nil
+		b.effects, b.counters = nil, nil
 	}
 	clear(b.effects[:cap(b.effects)])
-	if max(cap(b.keyBuffer), cap(b.valueBuffer), cap(b.valueKey)) > maxBufferBytes {
-		b.keyBuffer, b.valueBuffer, b.valueKey = nil, nil, nil
-	}
-	if cap(b.evidence) > 16*maxBufferBytes {
-		b.evidence = nil
+	if max(cap(b.keyBuffer), cap(b.valueBuffer), cap(b.valueKey), cap(b.evidence), cap(b.votePage)) > maxBufferBytes {
+		*b = commandBuffers{effects: b.effects, counters: b.counters}
 	}
 }
 
@@ -59,7 +59,7 @@ func (e *execution) acquireLookahead() {
 }
 
 func (e *execution) releaseLookahead() {
-	e.trim()
+	e.trim(maxLookaheadBufferBytes)
 	e.lookahead.reader, e.commandBuffers, e.lookahead.buffers = nil, e.lookahead.buffers, e.commandBuffers
 	lookaheadPool.Put(e.lookahead)
 	e.lookahead = nil

@@ -13,6 +13,32 @@ type idTable struct {
 	exec     *execution
 	records  *shardRecords
 	evidence *evidenceLog
+	// staged has some of the staged records, so that finalize need not read them. No result depends on which.
+	staged hashTable[stagedAttempt]
+}
+
+// stagedAttempt is what finalize needs of a staged record. With its hash, it fills one cache line.
+type stagedAttempt struct {
+	key    AttemptKey
+	digest record.Digest
+	// termSum is record.SumTerms of the participants.
+	termSum record.Checksum
+	bucket  record.Bucket
+}
+
+func newStagedAttempt(key AttemptKey, staged *record.Transaction, bucket record.Bucket) stagedAttempt {
+	return stagedAttempt{key, staged.Digest, record.SumTerms(key.Slot, staged.Attempt, staged.Participants), bucket}
+}
+
+// takeStaged removes the attempt key from t.staged.
+func (t *idTable) takeStaged(key AttemptKey) (staged stagedAttempt, found bool) {
+	for position := key.computeHash(); t.staged.count > 0 && t.staged.getSlot(position).hash != 0; position++ {
+		if staged = t.staged.getSlot(position).element; staged.key == key {
+			t.staged.remove(position)
+			return staged, true
+		}
+	}
+	return stagedAttempt{}, false
 }
 
 // stage returns StatusDone if the attempt is staged, and otherwise the record in force.
@@ -32,6 +58,7 @@ func (t *idTable) stage(action *Action) Result {
 		return Result{Status: StatusConflict}
 	default:
 		t.store(action, &staged)
+		*t.staged.insert(action.Key.computeHash()) = newStagedAttempt(action.Key, &staged, t.records.header.OpenBucket)
 		t.evidence.addWriteSet(action)
 	}
 	return Result{}
@@ -39,21 +66,25 @@ func (t *idTable) stage(action *Action) Result {
 
 // finalize returns StatusDone if it changed the record, and otherwise the record in force.
 func (t *idTable) finalize(action *Action) Result {
-	transaction, data, bucket := t.claim(action)
-	if !transaction.IsStaged(action.Key.GetAttempt(t.records.group)) {
-		return Result{Status: StatusRecorded, Payload: data}
+	attempt := action.Key.GetAttempt(t.records.group)
+	staged, found := t.takeStaged(action.Key)
+	if !found {
+		transaction, data, bucket := t.claim(action)
+		if !transaction.IsStaged(attempt) {
+			return Result{Status: StatusRecorded, Payload: data}
+		}
+		staged = newStagedAttempt(action.Key, &transaction, bucket)
 	}
 	// The final record goes to the open bucket, so the time that an id was staged does not count.
-	if action.Outcome == record.OutcomeAborted || bucket != t.records.header.OpenBucket {
-		t.delete(action, bucket)
+	if action.Outcome == record.OutcomeAborted || staged.bucket != t.records.header.OpenBucket {
+		t.delete(action, staged.bucket)
 	}
 	if action.Outcome == record.OutcomeCommitted {
-		t.records.countCommit(action.Key, transaction.Participants)
-		t.evidence.addHome(action.ID, transaction.Attempt, action.Participants)
+		t.records.countCommit(attempt, staged.termSum)
+		t.evidence.addHome(action.ID, attempt, action.Participants)
 	}
 	if action.Outcome != record.OutcomeAborted {
-		transaction.Outcome, transaction.Failure, transaction.Participants = action.Outcome, action.Failure, nil
-		t.store(action, &transaction)
+		t.store(action, &record.Transaction{Outcome: action.Outcome, Attempt: attempt, Digest: staged.digest, Failure: action.Failure})
 	}
 	return Result{}
 }
@@ -130,6 +161,7 @@ func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
 	}
 	if data != nil {
 		t.delete(action, bucket)
+		t.staged = hashTable[stagedAttempt]{}
 	}
 	t.store(action, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: attempt, Digest: set.Digest})
 	participants := make([]record.Participant, len(set.Parts))
@@ -139,7 +171,7 @@ func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
 	if t.isDiscardedCommit(&existing, bucket, attempt, set.Digest) {
 		t.records.uncountCommit(action.Key.Slot, existing.Attempt, participants)
 	}
-	t.records.countCommit(action.Key, participants)
+	t.records.countCommit(attempt, record.SumTerms(action.Key.Slot, attempt, participants))
 	t.evidence.addWriteSet(action)
 	t.evidence.addHome(action.ID, attempt, participants)
 }
@@ -162,6 +194,7 @@ func (t *idTable) retire(closedByMillis int64) (retiredCount uint64) {
 	header := &t.records.header
 	for len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= closedByMillis {
 		header.RetiredCommit, header.ClosedBuckets = header.ClosedBuckets[0].LastCommit, header.ClosedBuckets[1:]
+		t.staged = hashTable[stagedAttempt]{}
 		retiredCount++
 	}
 	for slot := t.records.startSlot; slot < t.records.endSlot && retiredCount > 0; slot++ {

@@ -25,10 +25,14 @@ type intent struct {
 	// wasProbed means that a read has asked for its outcome.
 	wasProbed bool
 	holders   []holder
+	// spareHolders outlasts a reuse, and backs holders if there are a few.
+	spareHolders *[maxSpareHolderCount]holder
 	// These arrays back a small intent with one key.
 	firstHolder [1]holder
-	inlineData  [72]byte
+	inlineData  [80]byte
 }
+
+const maxSpareHolderCount = 3
 
 var intentPool = sync.Pool{New: func() any { return new(intent) }}
 
@@ -40,6 +44,19 @@ func (i *intent) measureBytes() int64 {
 		byteCount += int(unsafe.Sizeof(lock{})+unsafe.Sizeof(holder{})) + len(effect.Key) + len(effect.Value.Data)
 	}
 	return int64(byteCount)
+}
+
+// allocateHolders returns count zero holders.
+func (i *intent) allocateHolders(count int) []holder {
+	switch {
+	case count <= len(i.firstHolder):
+		return i.firstHolder[:count]
+	case count > maxSpareHolderCount:
+		return make([]holder, count)
+	case i.spareHolders == nil:
+		i.spareHolders = new([maxSpareHolderCount]holder)
+	}
+	return i.spareHolders[:count]
 }
 
 // newIntent copies stored, except for the keys of its effects, which lockTable.acquireLocked replaces.
@@ -54,7 +71,7 @@ func (t *voteTable) newIntent(key AttemptKey, stored *record.Intent) *intent {
 	if t.exec.needsReply {
 		added.barrierVersion = t.getBarrierVersion()
 	}
-	added.holders = slices.Grow(added.firstHolder[:0], len(stored.Effects))[:len(stored.Effects)]
+	added.holders = added.allocateHolders(len(stored.Effects))
 	for index := range stored.Effects {
 		effect, start := &added.holders[index].effect, len(data)
 		*effect, data = stored.Effects[index], append(data, stored.Effects[index].Value.Data...)
@@ -137,7 +154,8 @@ func (t *voteTable) publish() {
 	for _, resolved := range t.unpublished {
 		t.intentBytes -= resolved.measureBytes()
 		t.locks.unlinkLocked(resolved)
-		*resolved = intent{}
+		clear(resolved.holders)
+		*resolved = intent{spareHolders: resolved.spareHolders}
 		intentPool.Put(resolved)
 	}
 	t.unlinkedCount.Add(uint64(len(t.unpublished)))

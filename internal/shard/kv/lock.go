@@ -25,6 +25,8 @@ type lock struct {
 	holderCount int
 	// kind is that of any holder. All holders share the key with each other, so one stands for all.
 	kind record.EffectKind
+	// counter spares a committed increment a read. No result depends on whether it is known.
+	counter knownCounter
 	// credit and debit are the sums of the holders. They may wrap; their sums with the value do not.
 	credit, debit int64
 	// The lowest possible value must stay at or above all floors, and the highest at or below all
@@ -35,7 +37,7 @@ type lock struct {
 	queue []*waiter
 	// These arrays back a short key, and the usual floor.
 	firstFloor [1]multisetElement
-	inlineKey  [40]byte
+	inlineKey  [56]byte
 }
 
 var lockPool = sync.Pool{New: func() any { return new(lock) }}
@@ -66,7 +68,12 @@ func (l *lock) addEffect(effect *record.Effect) {
 	l.countEffect(effect, 1)
 }
 
-func (l *lock) removeEffect(effect *record.Effect) { l.countEffect(effect, -1) }
+func (l *lock) removeEffect(effect *record.Effect) {
+	l.countEffect(effect, -1)
+	if l.holderCount == 0 {
+		l.counter = knownCounter{} // Any command may now write the key.
+	}
+}
 
 func (l *lock) countEffect(effect *record.Effect, sign int64) {
 	l.holderCount += int(sign)

@@ -165,6 +165,7 @@ func (t *lockTable) dequeueLocked(removed *waiter) {
 // noteCommit records that the entry at index has committed a write of key without an intent.
 func (t *lockTable) noteCommit(key []byte, index uint64) {
 	if keyLock := t.find(key); keyLock != nil {
+		keyLock.counter = knownCounter{}
 		t.mutex.Lock()
 		keyLock.lastCommitIndex = index
 		t.mutex.Unlock()

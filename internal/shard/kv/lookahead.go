@@ -67,10 +67,14 @@ func (c *command) clearReferences() {
 func (m *Machine) prefetchActions(actions []command) {
 	l := m.exec.lookahead
 	l.keyHashes, l.resolved = l.keyHashes[:0], l.resolved[:0]
+	prepareCount := 0
 	for index := range actions {
 		m.prefetchSlots(&actions[index])
+		if actions[index].action.Kind == ActionPrepare {
+			prepareCount++
+		}
 	}
-	l.spareIntents = fillSpares(l.spareIntents, &intentPool, len(l.keyHashes))
+	l.spareIntents = fillSpares(l.spareIntents, &intentPool, prepareCount)
 	l.spareLocks = fillSpares(l.spareLocks, &lockPool, len(l.keyHashes))
 	for _, hash := range l.keyHashes {
 		cpucache.PrefetchObject(m.locks.findCandidate(hash))
@@ -85,11 +89,7 @@ func (m *Machine) prefetchActions(actions []command) {
 	}
 	for _, resolved := range l.resolved {
 		for index := range min(len(resolved.holders), maxRetainedListLength) {
-			held := &resolved.holders[index]
-			cpucache.PrefetchObject(held.lock)
-			if held.effect.Kind == record.EffectIncrement {
-				m.hintValue(held.effect.Key)
-			}
+			cpucache.PrefetchObject(resolved.holders[index].lock)
 		}
 	}
 	for _, hash := range l.keyHashes {
@@ -107,11 +107,10 @@ func (m *Machine) prefetchSlots(c *command) {
 	switch action := &c.action; {
 	case action.Kind > ActionFinalize:
 		m.votes.prefetch(action.Key.computeHash())
-	case l.reader == nil:
-	case action.Kind == ActionFinalize:
-		m.exec.keyBuffer = m.records.header.OpenBucket.AppendKey(m.exec.keyBuffer[:0], action.Key.Slot, action.ID)
-		l.hints.AddKey(m.exec.keyBuffer)
+	case action.Kind == ActionFinalize || l.reader == nil:
+		m.ids.staged.prefetch(action.Key.computeHash())
 	default:
+		m.ids.staged.prefetch(action.Key.computeHash())
 		firstKey, lastKey := m.ids.formatBounds(action)
 		l.reader.HintID(&l.hints, firstKey, lastKey)
 	}

@@ -158,7 +158,7 @@ func (m *Machine) releaseBuffers() {
 	if cap(operations) > maxRetainedListLength {
 		operations = nil
 	}
-	m.exec.trim()
+	m.exec.trim(maxMachineBufferBytes)
 	m.command, m.exec.writer, m.values.largeValues = command{operations: operations[:0]}, nil, nil
 }
 

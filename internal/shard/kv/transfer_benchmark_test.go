@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -37,7 +38,7 @@ func (r *ledgerRound) addAction(slot base.Slot, action Action) {
 	if len(*commands) == 0 {
 		*commands = [][]byte{nil}
 	}
-	(*commands)[0] = AppendAction((*commands)[0], &action)
+	(*commands)[0] = SetNewestCommandVersion(AppendAction((*commands)[0], &action), base.MaxClusterVersion)
 	SetActionsTime((*commands)[0], 1_800_000_000_000)
 }
 
@@ -46,7 +47,7 @@ func addTransfer(rounds []ledgerRound, random *rand.Rand, number int) {
 	accounts := []int{1 + int(random.Float64()*random.Float64()*ledgerAccountCount), random.IntN(2) * random.IntN(ledgerAccountCount)}
 	payer, payee := fmt.Sprint("account:bench:", accounts[number%2]), fmt.Sprint("account:bench:", accounts[1-number%2])
 	id := fmt.Append(nil, "transfer:bench:", number)
-	key := AttemptKey{Sequence: 1<<50 + uint64(number), Term: 1, Slot: base.ComputeSlot(id)}
+	key := AttemptKey{Sequence: record.CountedFlag + 1<<50 + uint64(number), Term: 1, Slot: base.ComputeSlot(id)}
 	key.Coordinator = base.NodeID(1 + base.FindShard(key.Slot, ledgerShardCount)%3)
 	var participants []record.Participant
 	operations := map[base.Slot][]byte{}
@@ -57,9 +58,15 @@ func addTransfer(rounds []ledgerRound, random *rand.Rand, number int) {
 		}
 		operations[slot] = AppendTransactionOperation(operations[slot], &operation, position)
 	}
+	set := record.WriteSet{TimeMicros: 1_800_000_000_000_000 + int64(number)}
+	for _, participant := range participants {
+		writes, _ := AppendWrites(nil, operations[participant.Slot], math.MaxInt)
+		set.Parts = append(set.Parts, record.WriteSetPart{Shard: base.FindShard(participant.Slot, ledgerShardCount), Writes: writes})
+	}
+	writeSet := record.AppendWriteSet(nil, &set)
 	rounds[0].addAction(key.Slot, Action{Kind: ActionStage, Key: key, ID: id, Participants: participants})
 	for _, participant := range participants {
-		rounds[0].addAction(participant.Slot, Action{Kind: ActionPrepare, Key: key, ID: id, Operations: operations[participant.Slot]})
+		rounds[0].addAction(participant.Slot, Action{Kind: ActionPrepare, Key: key, ID: id, Operations: operations[participant.Slot], WriteSet: writeSet})
 		rounds[commitRoundCount].addAction(participant.Slot, Action{Kind: ActionCommit, Key: key})
 		rounds[releaseRoundCount].addAction(participant.Slot, Action{Kind: ActionRelease, Key: key})
 	}

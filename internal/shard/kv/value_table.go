@@ -2,7 +2,9 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -68,11 +70,15 @@ func (t *valueTable) loadValue(key []byte) (record.Value, bool) {
 	value, err := record.DecodeValue(data)
 	t.exec.fail(err)
 	t.largeValues.noteValue(key, value)
-	t.readBytes += len(value.Data)
-	if t.exec.isVersion3 {
-		t.exec.entryOutputBytes += len(value.Data) / readBytesPerOutputByte
-	}
+	t.countRead(len(value.Data))
 	return value, err == nil
+}
+
+func (t *valueTable) countRead(byteCount int) {
+	t.readBytes += byteCount
+	if t.exec.isVersion3 {
+		t.exec.entryOutputBytes += byteCount / readBytesPerOutputByte
+	}
 }
 
 func (t *valueTable) getValue(key []byte) (record.Value, bool) {
@@ -211,6 +217,37 @@ func (t *valueTable) applyEffect(effect *record.Effect) {
 	case t.exec.isVersion3:
 		t.watches.invalidate(effect.Key) // The transaction has set the key before deleting it.
 	}
+}
+
+// knownCounter is the stored value of a key, if that is an integer without an expiry. The zero value is unknown.
+type knownCounter struct {
+	value int64
+	slot  base.Slot
+	// length is that of the stored data.
+	length uint8
+}
+
+// describeCounter needs value to be the last result of loadValue.
+func (t *valueTable) describeCounter(value record.Value) knownCounter {
+	integer, isInteger := base.ParseInteger(value.Data)
+	if !isInteger || value.ExpiresAtMillis != 0 {
+		return knownCounter{}
+	}
+	return knownCounter{integer, base.Slot(binary.BigEndian.Uint16(t.exec.valueKey)), uint8(len(value.Data))}
+}
+
+// applyHeldEffect is applyEffect for a key whose value may be in counter, which it updates.
+func (t *valueTable) applyHeldEffect(effect *record.Effect, counter *knownCounter) {
+	if effect.Kind != record.EffectIncrement || counter.length == 0 {
+		t.applyEffect(effect)
+		return
+	}
+	t.countRead(int(counter.length))
+	counter.value += effect.Credit + effect.Debit // The grant has ruled out an overflow.
+	data := strconv.AppendInt(t.digits[:0], counter.value, 10)
+	counter.length = uint8(len(data))
+	t.exec.valueKey = record.AppendKey(t.exec.valueKey[:0], counter.slot, record.KindValue, effect.Key)
+	t.setValue(effect.Key, record.Value{Data: data})
 }
 
 // setRecord stores the finished record of a value without an expiry. key must have no watch.

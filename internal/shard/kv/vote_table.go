@@ -118,17 +118,17 @@ func (t *voteTable) findResult(key AttemptKey) (result Result, found bool) {
 }
 
 // store completes stored with the identity of action, and stores a copy of it.
-func (t *voteTable) store(action *Action, stored *record.Intent) Result {
+func (t *voteTable) store(action *Action, stored *record.Intent) *vote {
 	stored.ID, stored.Coordinator, stored.Attempt = action.ID, action.Key.Coordinator, action.Key.GetAttempt(t.records.group)
 	stored.Participant = record.Participant{Slot: t.records.startSlot, Sequence: t.records.allocateSequence()}
 	if stored.State == record.VoteCommitted {
 		t.evidence.addParticipant(stored.ID, stored.Attempt, stored.Participant.Sequence)
 	}
-	return t.getResult(t.load(action.Key, t.stored.addVote(stored), stored))
+	return t.load(action.Key, t.stored.addVote(stored), stored)
 }
 
 func (t *voteTable) storeRefusal(action *Action) Result {
-	return t.store(action, &record.Intent{State: record.VoteRefused})
+	return t.getResult(t.store(action, &record.Intent{State: record.VoteRefused}))
 }
 
 // load copies what it needs from stored.

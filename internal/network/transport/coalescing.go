@@ -1,51 +1,102 @@
 package transport
 
-import "time"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
-// coalescingInterval is the least time between two writes of a link while it coalesces them.
-const coalescingInterval = 10 * time.Millisecond
+const (
+	// congestedWriteInterval is the least time between two writes of a link after CoalesceWrites.
+	congestedWriteInterval = 10 * time.Millisecond
+	// maxHeldBytes is the most that a link holds back. More would share no packets.
+	maxHeldBytes = 16 << 10
+)
 
-// CoalesceWrites makes the existing links to peers, except those of LaneBarrier, write at most once
-// in coalescingInterval for duration. That trades latency for fewer packets.
+// writeCoalescer trades latency for fewer packets. A link that has written within the current interval holds its
+// messages back, and one timer writes those of all links. A link with sparse traffic is never delayed.
+type writeCoalescer struct {
+	startTime time.Time
+	// interval is the argument of SetWriteInterval. congestionEndTime counts from startTime, and is 0 if unset.
+	interval, congestionEndTime atomic.Int64
+
+	mutex sync.Mutex
+	// A timer is running while holding is not empty.
+	holding []*link
+}
+
+// SetWriteInterval makes each link of LaneTransaction write about once in interval, or at once if that is 0.
+func (t *Transport) SetWriteInterval(interval time.Duration) {
+	t.coalescer.interval.Store(int64(interval))
+}
+
+// CoalesceWrites makes each link, except those of LaneBarrier, write about once in congestedWriteInterval for duration.
 func (t *Transport) CoalesceWrites(duration time.Duration) {
-	endTime := time.Now().Add(duration)
-	t.links.Range(func(_, value any) bool {
-		if l := value.(*link); l.lane != LaneBarrier && !l.isLocal {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.coalescing.endTime = endTime
-		}
-		return true
-	})
+	t.coalescer.congestionEndTime.Store(int64(time.Since(t.coalescer.startTime) + duration))
 }
 
 // IsCoalescingWrites reports whether the duration of the last CoalesceWrites has yet to end.
-func (t *Transport) IsCoalescingWrites() (isCoalescing bool) {
-	now := time.Now()
-	t.links.Range(func(_, value any) bool {
-		l := value.(*link)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		isCoalescing = now.Before(l.coalescing.endTime)
-		return !isCoalescing
-	})
-	return isCoalescing
+func (t *Transport) IsCoalescingWrites() bool {
+	endTime := time.Duration(t.coalescer.congestionEndTime.Load())
+	return endTime != 0 && time.Since(t.coalescer.startTime) < endTime
 }
 
-// writeCoalescer spaces the writes of one link until endTime, which is zero while it is off.
-type writeCoalescer struct{ endTime, nextWriteTime time.Time }
+func (t *Transport) getWriteInterval(lane Lane) time.Duration {
+	switch {
+	case lane != LaneBarrier && t.IsCoalescingWrites():
+		return congestedWriteInterval
+	case lane == LaneTransaction:
+		return time.Duration(t.coalescer.interval.Load())
+	}
+	return 0
+}
 
-// reserveWrite returns 0 if the link may write now, and otherwise the time until it may.
-func (c *writeCoalescer) reserveWrite() (delay time.Duration) {
-	if c.endTime.IsZero() {
-		return 0
+// tryHold reports whether f was buffered for a later write. It needs l.mu, a connection and no writer.
+func (l *link) tryHold(f frame) bool {
+	interval := l.transport.getWriteInterval(l.lane)
+	if interval == 0 {
+		return false
 	}
 	now := time.Now()
-	if now.After(c.endTime) {
-		c.endTime = time.Time{}
-	} else if now.Before(c.nextWriteTime) {
-		return c.nextWriteTime.Sub(now)
+	if f.kind != frameMessage || len(l.current.plaintext)+len(f.payload) > maxHeldBytes || now.Sub(l.writeTime) >= interval {
+		l.writeTime = now
+		return false
 	}
-	c.nextWriteTime = now.Add(coalescingInterval)
-	return 0
+	l.current.appendFrame(f)
+	if !l.isHolding {
+		l.isHolding = true
+		l.transport.coalescer.addLink(l, interval-now.Sub(l.writeTime))
+	}
+	return true
+}
+
+func (c *writeCoalescer) addLink(l *link, delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.holding) == 0 {
+		time.AfterFunc(delay, c.flushLinks)
+	}
+	c.holding = append(c.holding, l)
+}
+
+func (c *writeCoalescer) flushLinks() {
+	c.mutex.Lock()
+	holding := c.holding
+	c.holding = nil
+	c.mutex.Unlock()
+	now := time.Now()
+	for _, l := range holding {
+		l.mu.Lock()
+		connection := l.current
+		// Any other writer sends the held frames ahead of its own.
+		mustFlush := !l.isWriting && connection != nil && len(connection.plaintext) > 0
+		l.isHolding = false
+		if mustFlush {
+			l.isWriting, l.writeTime = true, now
+		}
+		l.mu.Unlock()
+		if mustFlush {
+			l.flushInline(connection)
+		}
+	}
 }

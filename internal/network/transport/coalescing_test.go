@@ -28,20 +28,47 @@ func TestCoalescingSpacesWritesAndKeepsTheirOrder(t *testing.T) {
 				}
 			}
 		}
-		if elapsed, expected := time.Since(startTime), (roundCount-1)*coalescingInterval; elapsed < expected {
+		if elapsed, expected := time.Since(startTime), (roundCount-1)*congestedWriteInterval; elapsed < expected {
 			t.Errorf("%d rounds took %v, expected at least %v", roundCount, elapsed, expected)
 		}
-		if !sender.getLink(LaneBarrier, 2).coalescing.endTime.IsZero() {
+		if sender.getWriteInterval(LaneBarrier) != 0 {
 			t.Error("LaneBarrier coalesces its writes")
 		}
 	})
 }
 
 func TestCoalescingEndsAtItsEndTime(t *testing.T) {
-	coalescer := writeCoalescer{endTime: time.Now().Add(-time.Millisecond), nextWriteTime: time.Now().Add(time.Hour)}
-	for range 2 {
-		if delay := coalescer.reserveWrite(); delay != 0 {
-			t.Errorf("delay = %v, expected 0", delay)
-		}
+	sender := (&testNetwork{TB: t}).startNode(1)
+	sender.CoalesceWrites(time.Millisecond)
+	time.Sleep(2 * time.Millisecond)
+	if interval := sender.getWriteInterval(LaneRaft); interval != 0 {
+		t.Errorf("interval = %v, expected 0", interval)
 	}
+}
+
+func TestOnlySmallMessagesOfABusyLinkAreHeld(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, network *testNetwork) {
+		sender := network.startNode(1)
+		received := collectMessages(network.startNode(2), LaneTransaction)
+		mustWarm(t, sender, LaneTransaction, 2)
+		link := sender.getLink(LaneTransaction, 2)
+		for isWriting := true; isWriting; time.Sleep(time.Millisecond) {
+			link.mu.Lock()
+			isWriting = link.isWriting
+			link.mu.Unlock()
+		}
+		sender.SetWriteInterval(time.Hour)
+		sender.Send(LaneTransaction, 2, nil)
+		receiveValue(t, received)
+		sender.Send(LaneTransaction, 2, make([]byte, 1))
+		if time.Sleep(20 * time.Millisecond); len(received) != 0 {
+			t.Fatal("the second message was not held")
+		}
+		sender.Send(LaneTransaction, 2, make([]byte, maxHeldBytes))
+		for _, expected := range []int{1, maxHeldBytes} {
+			if actual := len(receiveValue(t, received)); actual != expected {
+				t.Fatalf("message size = %d, expected %d", actual, expected)
+			}
+		}
+	})
 }

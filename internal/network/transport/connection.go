@@ -96,7 +96,7 @@ type connection struct {
 	handshakeTime time.Time
 
 	// The remaining fields are used by lanes only.
-	plaintext []byte      // frames not yet passed to Conn; owned by the link's writer
+	plaintext []byte      // frames not yet passed to Conn; owned by the link's writer, or else guarded by link.mu
 	wasUsed   atomic.Bool // since the last idle check
 	isClosed  bool        // guarded by link.mu
 
@@ -119,10 +119,13 @@ func (c *connection) moveToSocket() error {
 	return err
 }
 
-// tryWriteFrame never blocks. If isComplete is false, writeFrames sends the remainder.
-func (c *connection) tryWriteFrame(f frame) (isComplete bool, err error) {
+func (c *connection) appendFrame(f frame) {
 	c.appendHeader(f)
 	c.plaintext = append(c.plaintext, f.payload...)
+}
+
+// tryFlush never blocks. If isComplete is false, writeFrames sends the remainder.
+func (c *connection) tryFlush() (isComplete bool, err error) {
 	if err := c.moveToSocket(); err != nil {
 		return false, err
 	}

@@ -53,9 +53,11 @@ type link struct {
 	dialFailedAt time.Time
 	pingSequence uint64
 	pings        map[uint64]chan error
-	silence      laneHistory
-	coalescing   writeCoalescer
-	congestion   congestionDetector
+	// isHolding is set while the writeCoalescer lists the link. writeTime is kept only while that has an interval.
+	isHolding  bool
+	writeTime  time.Time
+	silence    laneHistory
+	congestion congestionDetector
 
 	receivedFrameCount atomic.Uint64
 	// activityCount counts the received messages and parts of messages.
@@ -92,7 +94,12 @@ func (l *link) sendWithInlineLimit(f frame, maxInlineBytes int) bool {
 func (l *link) write(f frame, maxInlineBytes int) bool {
 	l.mu.Lock()
 	connection := l.current
-	if connection == nil || l.successor != nil || l.isWriting || len(f.payload) > maxInlineBytes || l.coalescing.reserveWrite() > 0 {
+	isIdle := connection != nil && l.successor == nil && !l.isWriting
+	if isIdle && l.tryHold(f) {
+		l.mu.Unlock()
+		return true
+	}
+	if !isIdle || len(f.payload) > maxInlineBytes {
 		defer l.mu.Unlock()
 		if l.queuedBytes >= maxQueuedBytes || (connection == nil && time.Since(l.dialFailedAt) < l.dialBackoff) {
 			return false
@@ -107,8 +114,13 @@ func (l *link) write(f frame, maxInlineBytes int) bool {
 	}
 	l.isWriting = true
 	l.mu.Unlock()
+	connection.appendFrame(f)
+	return l.flushInline(connection)
+}
 
-	isComplete, err := connection.tryWriteFrame(f)
+// flushInline runs while isWriting is true, and never blocks. It reports whether connection is still open.
+func (l *link) flushInline(connection *connection) bool {
+	isComplete, err := connection.tryFlush()
 	if err != nil {
 		l.closeConnection(connection)
 	}
@@ -144,12 +156,6 @@ func (l *link) drainQueue() {
 			l.mu.Unlock()
 			l.switchConnection(connection, successor)
 			continue
-		}
-		if delay := l.coalescing.reserveWrite(); delay > 0 {
-			l.mu.Unlock()
-			time.Sleep(delay)
-			l.mu.Lock()
-			l.coalescing.reserveWrite()
 		}
 		batch, l.queue, l.queuedBytes = l.queue, batch[:0], 0
 		l.mu.Unlock()
@@ -201,8 +207,7 @@ func (l *link) setCurrent(connection *connection) {
 	l.current, l.successor, l.dialBackoff = connection, nil, 0
 	l.epoch++
 	marker := frame{frameEpoch, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.transport.incarnation), l.epoch)}
-	connection.appendHeader(marker)
-	connection.plaintext = append(connection.plaintext, marker.payload...)
+	connection.appendFrame(marker)
 }
 
 // switchConnection runs while isWriting is true. The peer drops what remains of previous once it sees the

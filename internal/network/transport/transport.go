@@ -98,6 +98,7 @@ type Transport struct {
 	streamHandlers sync.Map // method name to StreamHandler
 	callHandlers   sync.Map // method name to callHandler
 	hostNames      sync.Map // result of ExpandAddress to the host name that its certificate must have
+	coalescer      writeCoalescer
 	poller         *poller
 	callClient     atomic.Pointer[http.Transport]
 	callListener   *connectionQueue
@@ -120,6 +121,7 @@ func New(listener net.Listener, options Options) *Transport {
 	}
 	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64()}
 	t.FailureDetector = NewFailureDetector(t.readActivity)
+	t.coalescer.startTime = time.Now()
 	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.identity.Store(&identity{})

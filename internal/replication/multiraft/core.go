@@ -208,7 +208,7 @@ func (c *Core) Stop() {
 
 func (c *Core) runTick() {
 	c.tickPeers()
-	c.rounds.update(c.now)
+	c.tickRounds()
 	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
 	haveClocksChanged := c.updateClockEstimates()
 	for _, r := range c.ordered {

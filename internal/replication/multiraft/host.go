@@ -71,11 +71,8 @@ type Host struct {
 	timer     *time.Timer
 	// timerDeadline is when timer fires, in the Core's time.
 	timerDeadline time.Duration
-	// roundTimer runs while isInRound. The last round started at roundTime.
-	roundTime  time.Time
-	roundTimer *time.Timer
-	isInRound  bool
-	outboxes   map[base.NodeID]*outbox
+	roundTimers
+	outboxes map[base.NodeID]*outbox
 	// unsent lists the outboxes that the holder of coreMutex must send.
 	unsent []*outbox
 	// announced lists the entries that it must pass to prefetchEntries.
@@ -102,7 +99,7 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	h := &Host{config: config, startTime: time.Now(), gate: newGate(), failed: make(chan error, 1), timer: time.NewTimer(0)}
 	h.outboxes, h.backlogSignal = map[base.NodeID]*outbox{}, make(chan struct{}, 1)
-	h.roundTime, h.roundTimer = h.startTime, time.NewTimer(0)
+	h.roundTimers = roundTimers{roundTime: h.startTime, roundTimer: time.NewTimer(0), syncTime: h.startTime, syncTimer: time.NewTimer(0)}
 	h.gate.pacer = config.Pacer
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -266,7 +263,7 @@ func (h *Host) run(input func(*Core)) bool {
 	}
 	input(h.core)
 	completed := h.flushLocked()
-	if h.core.HasLogWrite() {
+	if h.core.HasLogWrite() && (!h.isSyncDelayed || h.getSyncDelayLocked() == 0) {
 		syncutil.Wake(h.proposals.signal)
 	}
 	h.unlockAndSend()
@@ -330,13 +327,14 @@ func (h *Host) runLogWriter() {
 		h.updateDiskStateLocked()
 		h.takeRequestsLocked(frame != nil)
 		completed := h.flushLocked()
-		frame = h.core.TakeLogWrite()
+		frame = h.takeLogWriteLocked()
 		h.frameSpace.setFull(h.core.IsFrameFull())
 		h.unlockAndSend()
 		completeAll(completed)
 		if frame == nil {
 			select {
 			case <-h.proposals.signal:
+			case <-h.syncTimer.C:
 			case <-h.lifetime.Done():
 			}
 			continue

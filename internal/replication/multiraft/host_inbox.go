@@ -21,12 +21,12 @@ type inbox[Request interface{ *Proposal | *Confirmation }] struct {
 // add returns 0 if the inbox is closed.
 func (b *inbox[Request]) add(requests []Request, byteCount int) (number SubmissionNumber) {
 	b.mutex.Lock()
-	previousCount, isClosed := len(b.queued), b.isClosed
-	if !isClosed {
+	wasEmpty, wasFull := len(b.queued) == 0, b.isFullLocked()
+	if !b.isClosed {
 		number = SubmissionNumber(b.drainCount + 1)
 		b.queued, b.byteCount = append(b.queued, requests...), b.byteCount+byteCount
 	}
-	needsSignal := previousCount == 0 && !b.isPolled || b.isPolled && previousCount < maxRoundCount && len(b.queued) >= maxRoundCount
+	needsSignal := wasEmpty && !b.isPolled || b.isPolled && !wasFull && b.isFullLocked()
 	b.mutex.Unlock()
 	if needsSignal {
 		syncutil.Wake(b.signal)
@@ -38,6 +38,17 @@ func (b *inbox[Request]) getSize() (count, byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return len(b.queued), b.byteCount
+}
+
+// isFull reports whether the requests fill a round.
+func (b *inbox[Request]) isFull() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isFullLocked()
+}
+
+func (b *inbox[Request]) isFullLocked() bool {
+	return len(b.queued) >= maxRoundCount || b.byteCount > maxInlineProposalBytes
 }
 
 // setPolled must be followed by a drain.

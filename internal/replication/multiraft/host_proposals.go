@@ -28,12 +28,12 @@ func (h *Host) ProposeExtensible(proposals ...*Proposal) SubmissionNumber {
 }
 
 // TryExtendProposal replaces the command of proposal with the result of extend, if it still waits for the
-// running sync. Only during that call may the old command be modified. Rounds count their proposals, and allow no extension.
+// running sync or the next round. Only during that call may the old command be modified.
 func (h *Host) TryExtendProposal(proposal *Proposal, number SubmissionNumber, extend func() []byte) (isExtended bool) {
 	waiting := &h.proposals
 	waiting.mutex.Lock()
 	defer waiting.mutex.Unlock()
-	if waiting.isClosed || waiting.isPolled || number != SubmissionNumber(waiting.drainCount+1) {
+	if waiting.isClosed || number != SubmissionNumber(waiting.drainCount+1) {
 		return false
 	}
 	command := extend()
@@ -60,7 +60,7 @@ func (h *Host) Execute(group base.GroupID, command []byte) ([]byte, error) {
 
 // takeProposalsLocked passes a few waiting proposals to the Core. It leaves more to runProposer.
 func (h *Host) takeProposalsLocked() {
-	h.core.rounds.observeCommit(int(h.extensionCount.Swap(0)), h.core.rounds.previousLatency)
+	h.core.rounds.observeCommit(int(h.extensionCount.Swap(0)), 0, h.core.rounds.previous.commitLatency)
 	switch _, byteCount := h.proposals.getSize(); {
 	case byteCount == 0:
 	case byteCount <= maxInlineProposalBytes && h.drainMutex.TryLock():

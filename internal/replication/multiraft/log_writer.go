@@ -26,8 +26,10 @@ type logWrite struct {
 	payload []byte
 	// isSignificant is unset while the frame has only records whose loss breaks no promise.
 	isSignificant bool
-	sequence      uint64
-	appends       []pendingAppend
+	// isUrgent is set if an election or the system group waits for the frame.
+	isUrgent bool
+	sequence uint64
+	appends  []pendingAppend
 	// locations has one element per entry of appends. Positions are relative to the payload.
 	locations []entryLocation
 	waiters   []Completer
@@ -102,6 +104,7 @@ func (w *logWriter) writeEntries(r *replica, entries []raftpb.Entry, mustSync bo
 		if len(entries) > 0 {
 			firstIndex, r.lastIndex, r.leadership.isQuiescent = entries[0].Index, entries[len(entries)-1].Index, false
 		}
+		w.next.isUrgent = w.next.isUrgent || r.group == base.SystemGroup || len(entries) == 0 || len(entries[0].Data) == 0
 		payload = base.AppendUvarints(payload, firstIndex, uint64(len(entries)))
 		w.next.payload, w.next.locations = appendLocatedEntries(payload, w.next.locations, entries)
 	}

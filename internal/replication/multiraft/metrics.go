@@ -19,6 +19,9 @@ var (
 	applyQueueBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stillpoint_raft_apply_queue_bytes", Help: "Size of the committed entries that await apply.",
 	})
+	roundIntervalSeconds = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_raft_round_interval_seconds", Help: "Time for which requests are collected into one round of replication.",
+	})
 	sentBatches = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_raft_sent_batches_total", Help: "Message batches sent to peers.",
 	})

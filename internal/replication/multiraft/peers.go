@@ -65,6 +65,7 @@ type peer struct {
 	isContactExtended bool
 	clock             peerClock
 	catchUp           catchUpWindow
+	queueDelay        queueDelayMeter
 	queries           queryLatency
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
@@ -85,7 +86,7 @@ type peerTable struct {
 	// seenSequences holds the highest durable log sequence that each node has reported.
 	seenSequences map[base.NodeID]uint64
 	arePeersStale bool
-	delaysReplies bool
+	schedule      roundSchedule
 	localClock    clockEstimate
 	// initialContacts have checked the disk before the first Flush.
 	initialContacts []base.NodeID
@@ -174,6 +175,7 @@ func (t *peerTable) recordHeader(from base.NodeID, header batchHeader) *peer {
 	t.core.recordSeenSequence(from, header.sequence)
 	p := t.getPeer(from)
 	t.addClockSample(p, header.wallMillis)
+	t.core.rounds.arrivals.add(1, p.queueDelay.measure(header.wallMillis, t.core.now))
 	p.sentMillis = header.wallMillis
 	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, t.core.now, header.flags
 	if header.flags&flagNeedsPeer != 0 {
@@ -351,19 +353,19 @@ func (t *peerTable) sendRaftMessage(group base.GroupID, message *raftpb.Message)
 	}
 }
 
-// startRound makes the next Flush send every open batch. With delaysReplies, the reply to a later
-// quorum check waits for an acknowledgement of entries to the same leader, or else for the next
-// call, so that no read waits for a slow disk.
-func (t *peerTable) startRound(delaysReplies bool) {
-	t.delaysReplies = delaysReplies
+// startRound makes the next Flush send every open batch. In rounds, the reply to a later quorum check
+// waits for the next batch to that leader if one is expected, but at most for the next call.
+func (t *peerTable) startRound(schedule roundSchedule) {
+	t.schedule = schedule
 	for _, p := range t.batching {
-		p.awaitsAcknowledgement = false
+		p.isUrgent = len(p.batch) > 0
 	}
 }
 
 func (t *peerTable) sendBatches() {
 	t.batching = slices.DeleteFunc(t.batching, func(p *peer) bool {
-		if len(p.batch) > 0 && (p.isUrgent || !p.awaitsAcknowledgement || !t.delaysReplies) {
+		expectsBatch := t.schedule.isExclusive || t.schedule.interval != 0 && p.awaitsAcknowledgement
+		if len(p.batch) > 0 && (p.isUrgent || !expectsBatch) {
 			t.sendBatch(p)
 		}
 		return len(p.batch) == 0

@@ -220,7 +220,7 @@ func (q *proposalQueue) matchCommitted(committed *raftpb.Entry) *proposedEntry {
 		q.committedCount++
 		q.addUncommitted(-entry.byteCount)
 		if isMatch {
-			q.core.rounds.observeCommit(len(entry.proposals), q.core.now-entry.proposeTime)
+			q.core.rounds.observeCommit(len(entry.proposals), entry.byteCount, q.core.now-entry.proposeTime)
 			return entry
 		}
 		q.core.failEntry(entry, ErrNotLeader)

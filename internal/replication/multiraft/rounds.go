@@ -2,110 +2,150 @@ package multiraft
 
 import "time"
 
-// At a few thousand proposals a second, each would get packets and a sync of its own. Where a commit
-// takes milliseconds anyway, a node then replicates in rounds: it takes its proposals and quorum
-// checks at intervals, which halves its packets (journal/replication-rounds.md).
+// At a few thousand proposals a second, each would get packets and a sync of its own. A node therefore replicates
+// in rounds where requests take milliseconds anyway (journal/replication-rounds.md):
+//
+//   - While commits are slow, it takes its proposals and quorum checks at intervals.
+//   - While its peers' batches queue for the network or a processor, the rounds are also exclusive: each has
+//     one sync and one batch for each peer, and the transport joins the other messages to a peer.
 const (
-	// The interval is two thirds of the mean commit latency. Go's timers cannot keep a shorter one than the minimum.
+	// Go's timers cannot keep a shorter interval than minRoundInterval.
 	minRoundInterval = 1200 * time.Microsecond
-	maxRoundInterval = 2 * time.Millisecond
-	// maxCountedLatency keeps a stall from raising that mean much.
-	maxCountedLatency = 2 * maxRoundInterval
-	// Below minRoundRate proposals a second a round has little to share, and above maxRoundRate the
-	// running sync collects enough.
+	// Slow commits cause an interval of two thirds of their mean latency, up to maxLatencyInterval.
+	maxLatencyInterval = 2 * time.Millisecond
+	// Queues cause one of queueDelayFactor times their mean delay, from maxLatencyInterval to maxRoundInterval.
+	// A request passes more queues than that in each commit, so rounds never dominate its latency.
+	queueDelayFactor = 4
+	maxRoundInterval = 10 * time.Millisecond
+	// maxCountedDelay keeps a stall from raising either mean much.
+	maxCountedDelay = 4 * time.Millisecond
+	// Below minRoundRate proposals a second, a round has little to share.
 	minRoundRate = 1000
-	maxRoundRate = 16000
+	// Above maxRoundRate, or maxExclusiveRate despite queues, the running sync collects enough.
+	maxRoundRate     = 16_000
+	maxExclusiveRate = 32_000
 	// maxRoundCount waiting requests start a round early.
-	maxRoundCount = 64
-	// rateWindow is the period over which the rate of proposals is measured.
+	maxRoundCount = 256
+	// rateWindow is the period over which the load is measured.
 	rateWindow = 200 * time.Millisecond
-	// Rounds last for roundsDuration before the rate is measured without them again. If they lowered
+	// Rounds last for roundsDuration before the throughput is measured without them again. If they lowered
 	// it in maxSlowWindowCount consecutive windows, they pause for roundsPause.
 	roundsDuration     = 30 * time.Second
 	roundsPause        = 6 * time.Second
 	maxSlowWindowCount = 3
 )
 
-// roundPolicy decides whether a node uses rounds. Clients that wait for each reply would lose
-// throughput to them, so it keeps them only if the rate of proposals stays what it was without.
+// delaySum adds up delays for their mean.
+type delaySum struct {
+	total time.Duration
+	count int
+}
+
+func (s *delaySum) add(count int, delay time.Duration) {
+	s.total += time.Duration(count) * min(delay, maxCountedDelay)
+	s.count += count
+}
+
+func (s *delaySum) getMean() time.Duration { return s.total / time.Duration(max(s.count, 1)) }
+
+// loadSample describes one window. The rates are per second.
+type loadSample struct {
+	proposalRate, byteRate    float64
+	commitLatency, queueDelay time.Duration
+}
+
+// roundSchedule is zero without rounds.
+type roundSchedule struct {
+	interval    time.Duration
+	isExclusive bool
+}
+
+// getTimeUntilRound takes the time since the last round. It prefers the end of a sync, when the round's appends
+// share packets with the acknowledgements of that sync, but lets no read wait long for a slow disk.
+func (s roundSchedule) getTimeUntilRound(elapsed time.Duration, hasSyncEnded, expectsSync bool) time.Duration {
+	switch {
+	case hasSyncEnded && s.isExclusive:
+		return 0
+	case hasSyncEnded:
+		return s.interval*2/3 - elapsed
+	case expectsSync:
+		return s.interval + min(s.interval, maxLatencyInterval) - elapsed
+	}
+	return s.interval - elapsed
+}
+
+// roundPolicy decides whether a node uses rounds.
 // No decision rests on one window, because a stall lowers the rate of one and raises that of the next.
 type roundPolicy struct {
-	// interval is 0 without rounds.
-	interval time.Duration
-	// windowCount proposals have committed since windowStart, with latencies that add up to latencySum.
-	windowStart, latencySum time.Duration
-	windowCount             int
-	// previousRate and previousLatency describe the last window.
-	previousRate    float64
-	previousLatency time.Duration
-	// freeRate was measured without rounds. The last slowWindowCount windows were well below it.
-	freeRate        float64
+	roundSchedule
+	// commits, committedBytes and arrivals count from windowStart.
+	windowStart       time.Duration
+	commits, arrivals delaySum
+	committedBytes    int64
+	previous          loadSample
+	// freeByteRate was measured without rounds. The last slowWindowCount windows were well below it. Throughput
+	// is measured in bytes, because rounds let a proposal carry more transactions.
+	freeByteRate    float64
 	slowWindowCount int
 	// endTime is when the present decision ends.
 	endTime time.Duration
 }
 
-func (p *roundPolicy) observeCommit(proposalCount int, latency time.Duration) {
-	p.latencySum += time.Duration(proposalCount) * min(latency, maxCountedLatency)
-	p.windowCount += proposalCount
+func (p *roundPolicy) observeCommit(proposalCount int, byteCount int64, latency time.Duration) {
+	p.commits.add(proposalCount, latency)
+	p.committedBytes += byteCount
 }
 
-func (p *roundPolicy) update(now time.Duration) {
+// update reports whether a window has ended.
+func (p *roundPolicy) update(now time.Duration) bool {
 	if now-p.windowStart < rateWindow {
-		return
+		return false
 	}
-	rate, latency := float64(p.windowCount)/(now-p.windowStart).Seconds(), p.latencySum/time.Duration(max(p.windowCount, 1))
-	steadyRate, interval := min(rate, p.previousRate), min(latency*2/3, p.previousLatency*2/3, maxRoundInterval)
-	p.windowStart, p.windowCount, p.latencySum, p.previousRate, p.previousLatency = now, 0, 0, rate, latency
+	seconds, previous := (now - p.windowStart).Seconds(), p.previous
+	latest := loadSample{float64(p.commits.count) / seconds, float64(p.committedBytes) / seconds, p.commits.getMean(), p.arrivals.getMean()}
+	steady := loadSample{
+		min(latest.proposalRate, previous.proposalRate), min(latest.byteRate, previous.byteRate),
+		min(latest.commitLatency, previous.commitLatency), min(latest.queueDelay, previous.queueDelay),
+	}
+	p.windowStart, p.commits, p.arrivals, p.committedBytes, p.previous = now, delaySum{}, delaySum{}, 0, latest
+	// Exclusive rounds need no check of the throughput: if they leave the processors idle, the queues end.
+	hasLoad := steady.proposalRate >= minRoundRate || p.isExclusive && 2*max(latest.proposalRate, previous.proposalRate) >= minRoundRate
+	switch interval := queueDelayFactor * steady.queueDelay; {
+	case interval >= maxLatencyInterval && hasLoad && steady.proposalRate <= maxExclusiveRate:
+		p.roundSchedule = roundSchedule{min(interval, maxRoundInterval), true}
+	case p.isExclusive:
+		p.roundSchedule, p.endTime = roundSchedule{}, now+2*rateWindow
+	default:
+		p.followLatency(now, latest, steady)
+	}
+	return true
+}
+
+// followLatency keeps rounds only if the throughput stays what it was without them, because clients that
+// wait for each reply would lose some.
+func (p *roundPolicy) followLatency(now time.Duration, latest, steady loadSample) {
 	p.slowWindowCount++
-	if p.interval == 0 || rate >= 0.8*p.freeRate {
+	if p.interval == 0 || latest.byteRate >= 0.8*p.freeByteRate {
 		p.slowWindowCount = 0
 	}
-	switch {
+	switch interval := min(steady.commitLatency*2/3, maxLatencyInterval); {
 	case p.interval == 0:
-		if now >= p.endTime && steadyRate >= minRoundRate && steadyRate <= maxRoundRate && interval >= minRoundInterval {
-			p.interval, p.freeRate, p.endTime = interval, steadyRate, now+roundsDuration
+		if now >= p.endTime && steady.proposalRate >= minRoundRate && steady.proposalRate <= maxRoundRate && interval >= minRoundInterval {
+			p.interval, p.freeByteRate, p.endTime = interval, steady.byteRate, now+roundsDuration
 		}
 	case p.slowWindowCount >= maxSlowWindowCount:
 		p.interval, p.endTime = 0, now+roundsPause
-	case now >= p.endTime || steadyRate > maxRoundRate || latency > 0 && latency < minRoundInterval:
+	case now >= p.endTime || steady.proposalRate > maxRoundRate || latest.commitLatency > 0 && latest.commitLatency < minRoundInterval:
 		p.interval, p.endTime = 0, now+2*rateWindow
 	default:
 		p.interval = max(interval, minRoundInterval)
 	}
 }
 
-// isRoundDue prefers the end of a sync, when the round's appends share packets with the
-// acknowledgements of that sync.
-func isRoundDue(elapsed, interval time.Duration, hasSyncEnded, isSyncing bool) bool {
-	switch {
-	case hasSyncEnded:
-		return elapsed >= interval*2/3
-	case isSyncing:
-		return elapsed >= 2*interval
-	}
-	return elapsed >= interval
-}
-
-// takeRequestsLocked passes the waiting requests to the Core, unless they wait for the next round.
-func (h *Host) takeRequestsLocked(hasSyncEnded bool) {
-	interval := h.core.rounds.interval
-	if h.isInRound != (interval != 0) {
-		h.isInRound = interval != 0
-		h.proposals.setPolled(h.isInRound)
-		h.confirmations.setPolled(h.isInRound)
-	}
-	if h.isInRound {
-		elapsed := time.Since(h.roundTime)
-		count, byteCount := h.proposals.getSize()
-		if !isRoundDue(elapsed, interval, hasSyncEnded, h.core.isWriting) && count < maxRoundCount && byteCount <= maxInlineProposalBytes {
-			h.roundTimer.Reset(interval - elapsed%interval)
-			return
+func (c *Core) tickRounds() {
+	if c.rounds.update(c.now) {
+		for _, p := range c.orderedPeers {
+			p.queueDelay.endWindow()
 		}
-		h.roundTime = h.roundTime.Add(elapsed)
-		h.roundTimer.Reset(interval)
 	}
-	h.core.startRound(h.isInRound)
-	h.takeProposalsLocked()
-	h.confirmations.drain(h.core.Confirm)
 }

@@ -1,8 +1,12 @@
 package multiraft
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 func TestRoundsAreUsedOnlyWhereTheyCostLittle(t *testing.T) {
@@ -24,7 +28,7 @@ func TestRoundsAreUsedOnlyWhereTheyCostLittle(t *testing.T) {
 			if policy.interval != 0 {
 				rate, windowCount = test.roundRate, windowCount+1
 			}
-			policy.observeCommit(rate/int(time.Second/rateWindow), test.latency)
+			policy.observeCommit(rate/int(time.Second/rateWindow), int64(rate), test.latency)
 			policy.update((window + 1) * rateWindow)
 		}
 		if percent := windowCount / 10; percent < test.minPercent || percent > test.maxPercent {
@@ -34,19 +38,19 @@ func TestRoundsAreUsedOnlyWhereTheyCostLittle(t *testing.T) {
 }
 
 func TestStallsNeitherEndNorStartRounds(t *testing.T) {
-	for latency, expected := range map[time.Duration]time.Duration{time.Millisecond: 0, 4 * time.Millisecond: maxRoundInterval} {
+	for latency, expected := range map[time.Duration]time.Duration{time.Millisecond: 0, 4 * time.Millisecond: maxLatencyInterval} {
 		var policy roundPolicy
 		for window := range roundsDuration / rateWindow {
 			// Half of the proposals of every fifth window commit in the next one.
 			switch window % 5 {
 			case 0:
-				policy.observeCommit(400, latency)
+				policy.observeCommit(400, 400, latency)
 			case 1:
-				policy.observeCommit(400, 50*time.Millisecond)
-				policy.observeCommit(800, latency)
+				policy.observeCommit(400, 400, 50*time.Millisecond)
+				policy.observeCommit(800, 800, latency)
 			default:
-				policy.observeCommit(799, latency)
-				policy.observeCommit(1, time.Millisecond)
+				policy.observeCommit(799, 799, latency)
+				policy.observeCommit(1, 1, time.Millisecond)
 			}
 			policy.update((window + 1) * rateWindow)
 			if window > 1 && policy.interval != expected {
@@ -62,7 +66,7 @@ func TestDelayedReplyWaitsForTheNextRoundAtMost(t *testing.T) {
 	c.runFor(10 * time.Millisecond) // No tick falls into the test.
 	for _, n := range c.nodes[1:] {
 		n.isLogBlocked = true
-		n.startRound(true)
+		n.startRound(roundSchedule{interval: maxLatencyInterval})
 	}
 	leader.propose(testGroup, 1)
 	leader.Confirm(&Confirmation{Group: testGroup, Term: leader.statuses[testGroup].Term, Done: CompleterFunc(func() { isConfirmed = true })})
@@ -70,6 +74,77 @@ func TestDelayedReplyWaitsForTheNextRoundAtMost(t *testing.T) {
 	if isConfirmed {
 		t.Fatal("a reply took a packet of its own, although an acknowledgement was due")
 	}
-	c.nodes[1].startRound(true)
+	c.nodes[1].startRound(roundSchedule{interval: maxLatencyInterval})
 	c.runUntil(2*time.Millisecond, "the confirmation", func() bool { return isConfirmed })
+}
+
+func TestQueueDelayIgnoresClockOffsetsAndDistance(t *testing.T) {
+	for _, maxDelay := range []time.Duration{0, 2 * time.Millisecond} {
+		var meter queueDelayMeter
+		var sum delaySum
+		random := rand.New(rand.NewPCG(1, 2))
+		for index := range time.Duration(10_000) {
+			sendTime := index * 731 * time.Microsecond
+			arrivalTime := sendTime + 40*time.Millisecond + time.Duration(random.Int64N(int64(maxDelay+1)))
+			sum.add(1, meter.measure(2e12+sendTime.Milliseconds(), arrivalTime))
+			if index%300 == 0 {
+				meter.endWindow()
+			}
+		}
+		if actual, expected := sum.getMean(), maxDelay/2; (actual - expected).Abs() > 150*time.Microsecond {
+			t.Errorf("mean queue delay = %v, expected %v", actual, expected)
+		}
+	}
+}
+
+func TestRoundsAreExclusiveOnlyWhileBatchesQueue(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	leader, maxQueueDelay := c.nodes[0], time.Duration(1)
+	for _, n := range c.nodes[1:] {
+		n.linkBytesPerSecond = 1 << 30
+	}
+	c.getDelay = func(_, _ base.NodeID) time.Duration { return 20*time.Millisecond + maxQueueDelay - c.now%maxQueueDelay }
+	expectSchedule := func(expected roundSchedule) {
+		t.Helper()
+		for range 1500 {
+			leader.propose(testGroup, 1)
+			leader.propose(testGroup, 1)
+			c.runFor(time.Millisecond)
+		}
+		if actual := leader.rounds.roundSchedule; actual != expected {
+			t.Fatalf("schedule with queues of up to %v = %+v, expected %+v", maxQueueDelay, actual, expected)
+		}
+	}
+	expectSchedule(roundSchedule{maxLatencyInterval, false})
+	maxQueueDelay = 12 * time.Millisecond
+	expectSchedule(roundSchedule{maxRoundInterval, true})
+	maxQueueDelay = 1
+	expectSchedule(roundSchedule{maxLatencyInterval, false})
+	c.runFor(time.Second)
+	if actual := leader.rounds.interval; actual != 0 {
+		t.Errorf("interval without load = %v, expected 0", actual)
+	}
+}
+
+func TestExclusiveRoundsSpaceSyncsAndAnswerEveryRequest(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(1)
+	for _, n := range c.nodes {
+		n.run(func(core *Core) {
+			core.rounds = roundPolicy{roundSchedule: roundSchedule{maxRoundInterval, true}, windowStart: core.now + time.Hour}
+			n.takeRequestsLocked(false)
+		})
+	}
+	const writeCount = 40
+	startTime := time.Now()
+	for range writeCount {
+		_, leader := c.write(1)
+		status, _ := c.nodes[leader].GetStatus(testGroup)
+		if err := c.nodes[leader].ConfirmTerm(testGroup, status.Term); err != nil && !errors.Is(err, ErrNotLeader) {
+			t.Fatalf("quorum check: %v", err)
+		}
+	}
+	if elapsed, expected := time.Since(startTime), writeCount/2*maxRoundInterval; elapsed < expected {
+		t.Errorf("%d writes took %v, expected at least %v", writeCount, elapsed, expected)
+	}
 }

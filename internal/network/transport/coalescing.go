@@ -11,6 +11,8 @@ const (
 	congestedWriteInterval = 10 * time.Millisecond
 	// maxHeldBytes is the most that a link holds back. More would share no packets.
 	maxHeldBytes = 16 << 10
+	// From packetBoundPeerCount peers on, nearly every transaction message takes a packet and draws a TCP acknowledgement.
+	packetBoundPeerCount = 64
 )
 
 // writeCoalescer trades latency for fewer packets. A link that has written within the current interval holds its
@@ -23,6 +25,23 @@ type writeCoalescer struct {
 	mutex sync.Mutex
 	// A timer is running while holding is not empty.
 	holding []*link
+}
+
+// IsPacketBound reports whether the node exchanges transaction messages with so many peers that packets, and not
+// CPU time, are likely to limit it.
+func (t *Transport) IsPacketBound() bool {
+	peerCount := 0
+	t.links.Range(func(_, value any) bool {
+		if l := value.(*link); l.lane == LaneTransaction {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.current != nil {
+				peerCount++
+			}
+		}
+		return peerCount < packetBoundPeerCount
+	})
+	return peerCount >= packetBoundPeerCount
 }
 
 // SetWriteInterval makes each link of LaneTransaction write about once in interval, or at once if that is 0.

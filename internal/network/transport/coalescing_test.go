@@ -3,6 +3,8 @@ package transport
 import (
 	"testing"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 func TestCoalescingSpacesWritesAndKeepsTheirOrder(t *testing.T) {
@@ -71,4 +73,18 @@ func TestOnlySmallMessagesOfABusyLinkAreHeld(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyANodeWithManyPeersIsPacketBound(t *testing.T) {
+	network := &testNetwork{TB: t}
+	sender := network.startNode(1)
+	for peerCount := range base.NodeID(packetBoundPeerCount) {
+		if sender.IsPacketBound() {
+			t.Fatalf("IsPacketBound() = true with %d peers", peerCount)
+		}
+		mustWarm(t, sender, LaneTransaction, network.startNode(peerCount+2).GetNodeID())
+	}
+	if !sender.IsPacketBound() {
+		t.Errorf("IsPacketBound() = false with %d peers", packetBoundPeerCount)
+	}
 }

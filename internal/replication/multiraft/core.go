@@ -61,6 +61,8 @@ type CoreConfig struct {
 	Logger      *slog.Logger
 	// FailureDetector decides when a peer is down. The default judges by its batches alone.
 	FailureDetector *transport.FailureDetector
+	// IsPacketBound, unless nil, is transport.Transport.IsPacketBound.
+	IsPacketBound func() bool
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.
@@ -126,6 +128,7 @@ func NewCore(config CoreConfig, recovery *Recovery) (*Core, error) {
 		CoreConfig: config,
 		now:        config.Environment.GetElapsed(),
 		replicas:   map[base.GroupID]*replica{},
+		rounds:     roundPolicy{isPacketBound: config.IsPacketBound},
 		removed:    recovery.removed,
 		diskState:  diskState{availableBytes: math.MaxInt64},
 	}

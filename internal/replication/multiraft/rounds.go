@@ -6,8 +6,8 @@ import "time"
 // in rounds where requests take milliseconds anyway (journal/replication-rounds.md):
 //
 //   - While commits are slow, it takes its proposals and quorum checks at intervals.
-//   - While its peers' batches queue for the network or a processor, the rounds are also exclusive: each has
-//     one sync and one batch for each peer, and the transport joins the other messages to a peer.
+//   - While the batches of a node in a large cluster queue, the rounds are also exclusive: each has one sync and
+//     one batch for each peer, and the transport joins the other messages to a peer. That saves packets, not CPU time.
 const (
 	// Go's timers cannot keep a shorter interval than minRoundInterval.
 	minRoundInterval = 1200 * time.Microsecond
@@ -21,11 +21,10 @@ const (
 	maxCountedDelay = 4 * time.Millisecond
 	// Below minRoundRate proposals a second, a round has little to share.
 	minRoundRate = 1000
-	// Above maxRoundRate, or maxExclusiveRate despite queues, the running sync collects enough.
-	maxRoundRate     = 16_000
-	maxExclusiveRate = 32_000
+	// Above maxRoundRate, the running sync collects enough.
+	maxRoundRate = 16_000
 	// maxRoundCount waiting requests start a round early.
-	maxRoundCount = 256
+	maxRoundCount = 64
 	// rateWindow is the period over which the load is measured.
 	rateWindow = 200 * time.Millisecond
 	// Rounds last for roundsDuration before the throughput is measured without them again. If they lowered
@@ -78,6 +77,8 @@ func (s roundSchedule) getTimeUntilRound(elapsed time.Duration, hasSyncEnded, ex
 // No decision rests on one window, because a stall lowers the rate of one and raises that of the next.
 type roundPolicy struct {
 	roundSchedule
+	// isPacketBound is CoreConfig.IsPacketBound.
+	isPacketBound func() bool
 	// commits, committedBytes and arrivals count from windowStart.
 	windowStart       time.Duration
 	commits, arrivals delaySum
@@ -108,10 +109,10 @@ func (p *roundPolicy) update(now time.Duration) bool {
 		min(latest.commitLatency, previous.commitLatency), min(latest.queueDelay, previous.queueDelay),
 	}
 	p.windowStart, p.commits, p.arrivals, p.committedBytes, p.previous = now, delaySum{}, delaySum{}, 0, latest
-	// Exclusive rounds need no check of the throughput: if they leave the processors idle, the queues end.
+	// Exclusive rounds need no check of the throughput: if they leave the network idle, the queues end.
 	hasLoad := steady.proposalRate >= minRoundRate || p.isExclusive && 2*max(latest.proposalRate, previous.proposalRate) >= minRoundRate
 	switch interval := queueDelayFactor * steady.queueDelay; {
-	case interval >= maxLatencyInterval && hasLoad && steady.proposalRate <= maxExclusiveRate:
+	case interval >= maxLatencyInterval && hasLoad && steady.proposalRate <= maxRoundRate && p.isPacketBound != nil && p.isPacketBound():
 		p.roundSchedule = roundSchedule{min(interval, maxRoundInterval), true}
 	case p.isExclusive:
 		p.roundSchedule, p.endTime = roundSchedule{}, now+2*rateWindow

@@ -116,7 +116,9 @@ func TestRoundsAreExclusiveOnlyWhileBatchesQueue(t *testing.T) {
 		}
 	}
 	expectSchedule(roundSchedule{maxLatencyInterval, false})
-	maxQueueDelay = 12 * time.Millisecond
+	maxQueueDelay, leader.rounds.isPacketBound = 12*time.Millisecond, func() bool { return false }
+	expectSchedule(roundSchedule{maxLatencyInterval, false})
+	leader.rounds.isPacketBound = func() bool { return true }
 	expectSchedule(roundSchedule{maxRoundInterval, true})
 	maxQueueDelay = 1
 	expectSchedule(roundSchedule{maxLatencyInterval, false})

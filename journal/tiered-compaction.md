@@ -84,3 +84,17 @@ On 32 cores, with 3 nodes, 90 shards and ids kept for 2 s: 14 s of the ledger lo
 
 The node flushed only about 1 GB of memtables in the three runs, and hardly ever stalled. Compactions took 17 to 28% of its CPU time, and garbage collection 2 to 5%.
 Each few flushes of SETs rewrote the level that held the transfers' write sets. The three nodes share one disk, and the two slowest runs had the slowest syncs.
+Tiers no longer rewrite a large run for a few small ones, but **I have not repeated these runs with them.**
+
+## A sustained run
+
+`measure.py soak --memory 512MiB --window 45 --windows 8 --bench "--rate 7000"`, one run on four cores that the generator shared. The last window includes the end of the load.
+
+| For each transfer | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| CPU, µs | 418 | 442 | 462 | 447 | 459 | 436 | 460 | 497 |
+| Engine writes, bytes | 1,447 | 2,726 | 4,599 | 4,346 | 3,560 | 4,031 | 4,439 | 3,962 |
+| Mean latency, ms | 16 | 31 | 41 | 48 | 35 | 71 | 50 | 36 |
+
+The cost levels off, at about 3.4 bytes written for each one stored. The cores were saturated, and the p99 of the whole run was 1.9 s, so it does not show
+whether the p99 levels off. The sstables still grew by about 1,200 bytes for each transfer. With this little memory, a transfer also read files 2.6 times.

@@ -13,7 +13,6 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // The benchmark has a fifth of a node with 90 replicas, 200,000 accounts and 20,000 transfers a second.
@@ -26,6 +25,9 @@ const (
 	paymentFlushSeconds    = 10
 )
 
+// kindValue is the kind of the record of a user's key.
+const kindValue = 0x10
+
 // paymentLoad applies transfers to the groups of an engine, as the replicas of shards do.
 type paymentLoad struct {
 	*testing.B
@@ -37,8 +39,8 @@ type paymentLoad struct {
 	sampledKeys [paymentGroupCount + 1][][]byte
 }
 
-func (l *paymentLoad) encodeKey(kind record.Kind, prefix string, account, number uint64) []byte {
-	l.key = append(record.AppendKey(l.key[:0], base.Slot(account%paymentSlotCount), kind, nil), prefix...)
+func (l *paymentLoad) encodeKey(kind byte, prefix string, account, number uint64) []byte {
+	l.key = append(append(l.key[:0], 0, byte(account%paymentSlotCount), kind), prefix...)
 	l.key = append(strconv.AppendUint(append(l.key, "{0c"...), account*47, 10), "}mgq3k1x7-0:"...)
 	l.key = strconv.AppendUint(l.key, number, 10)
 	return l.key
@@ -51,14 +53,14 @@ func (l *paymentLoad) applyBatch(group *Group, index uint64) {
 		for side := range 2 {
 			account := l.random.Uint64N(paymentAccountCount)
 			accounts[position][side] = account
-			l.hints.AddKey(l.encodeKey(record.KindValue, "acct:", account, account))
+			l.hints.AddKey(l.encodeKey(kindValue, "acct:", account, account))
 		}
-		id := l.encodeKey(record.KindTransaction, "transfer:", accounts[position][0], l.transferCount+uint64(position))
+		id := l.encodeKey(kindID, "transfer:", accounts[position][0], l.transferCount+uint64(position))
 		batch.HintID(&l.hints, id, id)
 	}
 	batch.LoadHints(&l.hints)
 	for _, pair := range accounts {
-		id := l.encodeKey(record.KindTransaction, "transfer:", pair[0], l.transferCount)
+		id := l.encodeKey(kindID, "transfer:", pair[0], l.transferCount)
 		if !batch.IsIDAbsent(&l.hints, id, id) {
 			if _, found, err := batch.Get(id); found || err != nil {
 				l.Fatalf("Get of a new id: found = %v, error = %v", found, err)
@@ -67,12 +69,12 @@ func (l *paymentLoad) applyBatch(group *Group, index uint64) {
 		l.value = binary.AppendUvarint(append(l.value[:0], 2, 2, 1, 1), l.transferCount)
 		batch.Set(id, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.value, l.random.Uint64()), l.random.Uint64()))
 		l.value = strconv.AppendUint(append(strconv.AppendUint(append(l.value[:0], "\x0042 from "...), pair[0]*91, 10), " to "...), pair[1]*91, 10)
-		batch.Set(l.encodeKey(record.KindValue, "journal:", pair[0], l.transferCount), l.value)
+		batch.Set(l.encodeKey(kindValue, "journal:", pair[0], l.transferCount), l.value)
 		if l.transferCount%101 == 0 {
 			l.sampledKeys[group.id] = append(l.sampledKeys[group.id], bytes.Clone(l.key))
 		}
 		for _, account := range pair {
-			key := l.encodeKey(record.KindValue, "acct:", account, account)
+			key := l.encodeKey(kindValue, "acct:", account, account)
 			if _, _, err := batch.Get(key); err != nil {
 				l.Fatal(err)
 			}
@@ -125,7 +127,7 @@ func getCounterValue(counter prometheus.Counter) float64 {
 // BenchmarkPayments reports the engine's cost of a transfer on one replica, with flushes, compactions and the reads of
 // exports, and then the cost of reading the resulting files. Run it with -benchtime=4800000x, which corresponds to 20 minutes.
 func BenchmarkPayments(b *testing.B) {
-	store := &benchmarkStore{engine: mustOpenEngine(b, b.TempDir(), Options{MemoryBytes: 180 << 20, GetExpiry: record.GetExpiry})}
+	store := &benchmarkStore{engine: mustOpenEngine(b, b.TempDir(), Options{MemoryBytes: 180 << 20})}
 	for id := range base.GroupID(paymentGroupCount) {
 		store.groups = append(store.groups, mustOpenGroup(b, store.engine, id+1))
 	}

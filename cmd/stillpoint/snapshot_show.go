@@ -18,6 +18,8 @@ import (
 
 type shownSnapshot struct {
 	repository.Manifest
+	// Parent hides the parent's own manifest, whose fields a reader could take for those of this snapshot.
+	Parent           repository.Link `json:"parent,omitzero"`
 	ManifestHash     repository.Hash `json:"manifest_hash"`
 	VerificationTime time.Time       `json:"last_verification_time,omitzero"`
 	// KeyIDs identifies the recipient sets of the encrypted packs.
@@ -70,6 +72,9 @@ and size of each shard. It reads no piece and needs no decryption key.` + select
 
 func describeSnapshot(ctx context.Context, opened *contents.Snapshot) (shownSnapshot, error) {
 	shown := shownSnapshot{Manifest: opened.Manifest, ManifestHash: opened.Manifest.GetLink().Hash, KeyIDs: []string{}}
+	if parent := opened.Manifest.Parent; parent != nil {
+		shown.Parent = parent.GetLink()
+	}
 	err := opened.VisitShards(ctx, func(shard repository.Shard) error {
 		start, end := base.GetSlotRange(shard.ID, shown.ShardCount)
 		row := shownShard{shard.ID, start, end - 1, shard.Node, shard.Term, shard.AppliedIndex, len(shard.Pieces), 0}

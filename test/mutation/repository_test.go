@@ -17,7 +17,7 @@ func init() {
 		{"refusal of an ambiguous latest", "clusters.go", "if len(choices) > 1 {", "if false {", "SharedRepository"},
 		{"refusal of a time before a nearer cut", "selector_nearest.go", `if next.ID == "" ||`, "if true ||", "NextCutIsNearer"},
 		{"recorded time of a scheduled snapshot", "selector_scheduled.go", "if actualTime.IsZero() {", "if true {", "ScheduledTime"},
-		{"references of an untrusted snapshot", "format1_collection.go", "manifest, c.format1Kept.references)", "manifest, objectSet{})", "WithoutTrustedSignatures"},
+		{"references of an untrusted snapshot", "format1_collection.go", "manifest, c.alwaysKept.references)", "manifest, objectSet{})", "WithoutTrustedSignatures"},
 		{"duration of a failing read", "object_store.go", ">= unreadableDuration", ">= 0", "OnlyIfTheyLast"},
 		{"shared reads of a pack", "check_pieces.go", "end+maxSkippedBytes", "start+1", "ShareARequest"},
 		{"reserve of a full directory", "envelope.go", "!base.IsDiskFull(err) ||", "true ||", "FullDirectory"},

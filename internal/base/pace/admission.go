@@ -96,7 +96,9 @@ type AdmissionController struct {
 	users     map[string]*user
 	// activeUserCount is the number of users that have an active client.
 	activeUserCount int
-	nextSampleTime  time.Duration
+	// admittedCost sums all admitted writes.
+	admittedCost   int
+	nextSampleTime time.Duration
 
 	network                                   Network
 	nextNetworkCheckTime, networkLimitEndTime time.Duration

@@ -10,6 +10,7 @@ const (
 	backlogPerWait = 8
 	// A light client gets lightShareFactor shares, but at most 1/lightShareFactor of a window.
 	lightShareFactor = 4
+	usageInterval    = 200 * time.Millisecond
 	// A window admits one write of any size from an idle client for each costPerIdleClient of its lowest limit.
 	costPerIdleClient = 2 * TransferCost
 )
@@ -30,8 +31,16 @@ type Client struct {
 	creditCost   int
 	// Until backlogEndTime, the client counts as one that wants more than its share. See noteWait.
 	backlogEndTime time.Duration
+	// usage covers the time since the client was last compared with the others.
+	usage usage
 	// waiter is nil unless a write of the client waits.
 	waiter *waiter
+}
+
+// usage has the admitted cost of a client since startTime, and that of the node until then.
+type usage struct {
+	startTime             time.Duration
+	cost, earlierNodeCost int
 }
 
 // waiter is a write that waits for room in one window.
@@ -88,10 +97,27 @@ func (c *Client) isLight(now time.Duration) bool {
 	return now >= c.backlogEndTime && c.controller.clientBacklogEndTime-now > limitRetention*3/4
 }
 
+// recordAdmission makes the node prefer latency to throughput for a light client. Without an overload, that client
+// must also write under half as much as the mean, because a closed loop's backlog gathers on some of its connections.
+func (c *Client) recordAdmission(now time.Duration, cost int) {
+	a := c.controller
+	c.usage.cost, a.admittedCost = c.usage.cost+cost, a.admittedCost+cost
+	if now-c.usage.startTime < usageInterval {
+		return
+	}
+	isSmall := 2*c.usage.cost*c.countShares() < a.admittedCost-c.usage.earlierNodeCost
+	if c.isLight(now) && (isSmall || a.contention.isOverloaded(now)) {
+		a.lightClientEndTime = now + limitRetention
+	}
+	c.usage = usage{startTime: now, earlierNodeCost: a.admittedCost}
+}
+
+func (c *Client) countShares() int { return c.controller.activeUserCount * c.user.activeClientCount }
+
 // getShare returns the cost up to which the client, which must be active, does not wait for w. A light client
 // gets more, so that it needs no wait while a limit falls, or beside a flooding client with more connections.
 func (c *Client) getShare(now time.Duration, w *window) int {
-	limit, shareCount := w.getLimit(now), c.controller.activeUserCount*c.user.activeClientCount
+	limit, shareCount := w.getLimit(now), c.countShares()
 	if c.isLight(now) {
 		return max(limit/shareCount, max(limit, w.cost)/max(shareCount/lightShareFactor, lightShareFactor))
 	}
@@ -147,9 +173,7 @@ func (c *Client) TryAdmit(permit *Permit, write *Write) bool {
 	for _, w := range permit.listWindows() {
 		c.startWrite(now, w, write.Cost)
 	}
-	if c.isLight(now) {
-		a.lightClientEndTime = now + limitRetention
-	}
+	c.recordAdmission(now, write.Cost)
 	permit.client, permit.cost, permit.startTime = c, write.Cost, now
 	return true
 }
@@ -184,6 +208,7 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 		}
 	}
 	permit.startTime = now
+	c.recordAdmission(now, write.Cost)
 	return nil
 }
 

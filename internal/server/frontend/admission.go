@@ -41,6 +41,9 @@ type admissionState struct {
 	nextError error
 	// backlogTime is when the requests of the last socket read may have arrived at the earliest.
 	backlogTime time.Time
+	// At markTime, the client had sent only the first markBytes of the stream.
+	markTime  time.Time
+	markBytes uint64
 }
 
 // getAdmissionClient returns the client with the share of the connection's current user.
@@ -143,6 +146,7 @@ func (c *connection) findBacklogTime() time.Time {
 	case !c.admission.hasWaited:
 		return time.Time{}
 	case c.hasFilledBuffer:
+		c.advanceBacklogTime()
 		return c.admission.backlogTime
 	}
 	c.admission.hasWaited = false
@@ -150,6 +154,22 @@ func (c *connection) findBacklogTime() time.Time {
 		return c.arrivalTime
 	}
 	return time.Time{}
+}
+
+// advanceBacklogTime bounds the age of a backlog that never ends but does not grow, as that of a closed loop.
+func (c *connection) advanceBacklogTime() {
+	state := &c.admission
+	if c.totalReadBytes < state.markBytes {
+		return
+	}
+	if state.markTime.After(state.backlogTime) {
+		state.backlogTime = state.markTime
+	}
+	if sentBytes, isKnown := getTotalSentBytes(c.tcpSocket); isKnown {
+		state.markTime, state.markBytes = time.Now(), sentBytes
+	} else {
+		growReceiveBuffer(c.tcpSocket)
+	}
 }
 
 func (c *call) computeWriteCost() int {

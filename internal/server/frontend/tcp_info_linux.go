@@ -7,24 +7,47 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readTCPInfo returns zeros if socket is closed or is no TCP socket.
-func readTCPInfo(socket net.Conn) (info unix.TCPInfo) {
+// backlogBufferBytes holds the backlog of a closed loop with the deepest default pipeline.
+const backlogBufferBytes = 1 << 20
+
+// useDescriptor does nothing if socket is closed or has no descriptor.
+func useDescriptor(socket net.Conn, use func(descriptor int)) {
 	systemSocket, hasDescriptor := socket.(syscall.Conn)
 	if !hasDescriptor {
-		return info
+		return
 	}
 	if raw, err := systemSocket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				info = *current
-			}
-		})
+		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
 	}
+}
+
+// readTCPInfo returns zeros if socket is closed or is no TCP socket.
+func readTCPInfo(socket net.Conn) (info unix.TCPInfo) {
+	useDescriptor(socket, func(descriptor int) {
+		if current, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
+		}
+	})
 	return info
+}
+
+// growReceiveBuffer makes room for backlogBufferBytes. Linux grows the buffer to fit SO_RCVLOWAT, within
+// net.ipv4.tcp_rmem. SO_RCVBUF would end its automatic tuning, and has a much lower default maximum.
+func growReceiveBuffer(socket net.Conn) {
+	useDescriptor(socket, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, backlogBufferBytes)
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+	})
 }
 
 // getTotalReceivedBytes returns how many bytes of the stream the kernel has received, read or not.
 func getTotalReceivedBytes(socket net.Conn) uint64 { return readTCPInfo(socket).Bytes_received }
+
+// getTotalSentBytes is getTotalReceivedBytes, but isKnown only if a full receive buffer holds back none at the peer.
+func getTotalSentBytes(socket net.Conn) (byteCount uint64, isKnown bool) {
+	info := readTCPInfo(socket)
+	return info.Bytes_received, info.Rcv_wnd > info.Rcv_mss
+}
 
 // hasUnacknowledgedOutput reports whether the peer's kernel may lack bytes that were written to socket.
 func hasUnacknowledgedOutput(socket net.Conn) bool {

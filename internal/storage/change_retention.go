@@ -57,7 +57,7 @@ func (s DiskSpace) computeChangeLogLimit(usedBytes int64) int64 {
 	if s.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	return max(min(s.TotalBytes/changeLogDiskDivisor, (s.FreeBytes+usedBytes-2*s.ReserveBytes)/2), min(s.ReserveBytes, s.computeBaseReserveBytes(), s.FreeBytes+usedBytes)/4)
+	return max(min(s.TotalBytes/changeLogDiskDivisor, (s.GetUsableBytes(UseHistory)+usedBytes)/2), min(s.ReserveBytes, s.computeBaseReserveBytes(), s.FreeBytes+usedBytes)/4)
 }
 
 // trimChangeLogs removes runs, oldest first: those that no floor needs once they are too old or larger than

@@ -19,7 +19,7 @@ func (s *checkpointStore) computeSpareBytes(space DiskSpace) int64 {
 	if space.TotalBytes == 0 {
 		return 0
 	}
-	return space.FreeBytes - 2*space.ReserveBytes - s.engine.flusher.getFlushableBytes() - s.changeLogBytes.Load()
+	return space.GetUsableBytes(UseHistory) - s.changeLogBytes.Load()
 }
 
 func (s *checkpointStore) hasSpaceForNewCheckpoint() bool {

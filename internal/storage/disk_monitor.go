@@ -30,6 +30,10 @@ type DiskSpace struct {
 	TotalBytes, FreeBytes int64
 	// ReserveBytes is the free space below which the disk is nearly full.
 	ReserveBytes int64
+	// FlushableBytes is the size of the memtables, which will take free space, and can be larger than the reserve.
+	FlushableBytes int64
+	// reservedBytes sums the reservations of the DiskBudget.
+	reservedBytes int64
 }
 
 // computeBaseReserveBytes returns the reserve without the argument of SetExtraReserveBytes.
@@ -41,6 +45,8 @@ type diskMonitor struct {
 	directory          string
 	space              atomic.Pointer[DiskSpace]
 	isLow, lacksInodes atomic.Bool
+	budget             DiskBudget
+	budgetOnce         sync.Once
 	extraReserveBytes  atomic.Int64
 	// isFresh is true from the start of a refresh until spaceCheckInterval after its end.
 	isFresh atomic.Bool
@@ -58,8 +64,7 @@ type diskMonitor struct {
 // It does no I/O in the caller's goroutine, and its answer may be a second old.
 func (e *Engine) IsNearlyFull() bool {
 	space := e.GetDiskSpace()
-	// The memtables can be larger than the reserve, and nothing is freed until they are flushed.
-	lacksFlushSpace := space.TotalBytes > 0 && space.FreeBytes-e.flusher.getFlushableBytes() < space.ReserveBytes
+	lacksFlushSpace := space.TotalBytes > 0 && space.GetUsableBytes(UseLiveData) < 0
 	return e.disk.isLow.Load() || e.disk.lacksInodes.Load() || lacksFlushSpace
 }
 
@@ -74,10 +79,20 @@ func (e *Engine) SetExtraReserveBytes(byteCount int64) {
 func (e *Engine) GetFlushableBytes() int64 { return e.flusher.getFlushableBytes() }
 
 // GetDiskSpace does no I/O in the caller's goroutine, and its answer may be a second old.
-func (e *Engine) GetDiskSpace() DiskSpace {
+func (e *Engine) GetDiskSpace() DiskSpace { return e.GetDiskBudget().getSpace() }
+
+// GetDiskBudget returns the budget of the engine's file system.
+func (e *Engine) GetDiskBudget() *DiskBudget {
+	e.disk.budgetOnce.Do(func() { e.disk.budget.getMeasurement = e.getMeasuredSpace })
+	return &e.disk.budget
+}
+
+func (e *Engine) getMeasuredSpace() DiskSpace {
 	e.disk.requestRefresh()
 	if space := e.disk.space.Load(); space != nil {
-		return *space
+		measured := *space
+		measured.FlushableBytes = e.flusher.getFlushableBytes()
+		return measured
 	}
 	return DiskSpace{}
 }

@@ -37,8 +37,7 @@ type spaceReclaimer struct {
 
 // isSpaceShort reports whether the disk is nearly full, or close to it.
 func (e *Engine) isSpaceShort() bool {
-	space := e.GetDiskSpace()
-	return space.FreeBytes < space.ReserveBytes*3/2
+	return e.GetDiskSpace().GetUsableBytes(UseStaging) < 0
 }
 
 // estimateGarbageBytes assumes that each tombstone deletes an entry of average size. If isOptimistic, it also assumes

@@ -61,7 +61,7 @@ func (b *dumpBudget) selectEncoding(id dumpID, space storage.DiskSpace, shardCou
 // even then, because the erasure that follows it frees space.
 func (b *dumpBudget) checkSpace(id dumpID, space storage.DiskSpace) error {
 	size := int64(b.sizes[id])
-	if requiredBytes := min(size+2*space.ReserveBytes, 8*size); space.TotalBytes > 0 && space.FreeBytes < requiredBytes {
+	if requiredBytes := min(size+space.GetMarginBytes(storage.UseHistory), 8*size); space.TotalBytes > 0 && space.FreeBytes < requiredBytes {
 		return fmt.Errorf("keeping a replica that may have writes which the cluster lacks: saving its keys needs %d free bytes, and the disk has %d", requiredBytes, space.FreeBytes)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // maxMeasuredShardCount bounds the chains that planning reads. The other shards count with the mean size.
@@ -34,7 +35,7 @@ func (c *Coordinator) fitLayout(ctx context.Context, layout topology.Layout, nod
 }
 
 func (s engineStorage) GetUsableBytes() int64 {
-	return max(1, computeUsableBytes(s.Engine, s.Engine.GetDiskSpace())+s.Engine.GetCheckpointBytes())
+	return max(1, s.Engine.GetDiskSpace().GetUsableBytes(storage.UseStaging)+s.Engine.GetCheckpointBytes())
 }
 
 func (r serverRepositories) MeasureSlots(ctx context.Context, location string, manifest repository.Manifest) ([]int64, error) {

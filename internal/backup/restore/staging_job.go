@@ -210,14 +210,8 @@ func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end ba
 	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, restored))
 }
 
-// computeUsableBytes returns the space that staging may fill, which can be negative. It leaves live writes half
-// as much again as the reserve, below which they are refused.
-func computeUsableBytes(engine *storage.Engine, space storage.DiskSpace) int64 {
-	return space.FreeBytes - engine.GetFlushableBytes() - space.ReserveBytes*3/2
-}
-
 func (j *stagingJob) lacksSpace() bool {
-	return computeUsableBytes(j.service.Engine, j.service.Engine.MeasureDiskSpace()) < 0 || j.service.Engine.IsNearlyFull()
+	return j.service.Engine.MeasureDiskSpace().GetUsableBytes(storage.UseStaging) < 0 || j.service.Engine.IsNearlyFull()
 }
 
 // waitForSpace fails if the disk stays nearly full. The files of a restore that has just failed are

@@ -8,8 +8,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
+// smallDisk has a reserve of 10,000 bytes.
+type smallDisk struct{ vfs.FS }
+
+func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100_000, AvailBytes: 24_000}, nil
+}
+
 func TestStagingLeavesSpaceForTheMemtables(t *testing.T) {
-	engine, err := storage.Open("engine", storage.Options{FileSystem: vfs.NewMem()})
+	engine, err := storage.Open("engine", storage.Options{FileSystem: smallDisk{vfs.NewMem()}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +30,7 @@ func TestStagingLeavesSpaceForTheMemtables(t *testing.T) {
 	if err := batch.Commit(storage.Applied{Index: 1}); err != nil {
 		t.Fatal(err)
 	}
-	if usableBytes := computeUsableBytes(engine, storage.DiskSpace{TotalBytes: 100_000, FreeBytes: 24_000, ReserveBytes: 10_000}); usableBytes >= 0 {
+	if usableBytes := engine.MeasureDiskSpace().GetUsableBytes(storage.UseStaging); usableBytes >= 0 {
 		t.Fatalf("usable bytes = %d, expected a negative value", usableBytes)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // updateDiskStateLocked passes the state of the disk to the Core. The space that the log has released still counts as
@@ -13,7 +14,7 @@ func (h *Host) updateDiskStateLocked() {
 	engine.SetExtraReserveBytes(h.core.updateReleasedLogBytes())
 	h.core.SetDiskFull(engine.IsNearlyFull())
 	if space := engine.GetDiskSpace(); space.TotalBytes > 0 {
-		h.core.SetAvailableBytes(space.FreeBytes - engine.GetFlushableBytes())
+		h.core.SetAvailableBytes(space.GetUsableBytes(storage.UseEssential))
 	}
 }
 

@@ -23,8 +23,6 @@ const (
 	shortageTimeout = time.Minute
 )
 
-var errNoSpace = errors.New("the disk lacks space")
-
 // LacksSpace reports whether a recent transfer could not stay out of the disk's reserve.
 func (s *Service) LacksSpace() bool {
 	shortageTime := s.shortageTime.Load()
@@ -51,9 +49,9 @@ func (s *Service) admitState(ctx context.Context, request Request, size estimate
 	}
 	guard.shortage = ErrUnusable
 	if !s.Engine.IsNearlyFull() {
-		guard.shortage = s.space.reserve(ctx, size.ByteCount)
-		if !errors.Is(guard.shortage, errNoSpace) {
-			return guard, func() { s.space.release(size.ByteCount) }, guard.shortage
+		guard.shortage = s.Engine.GetDiskBudget().ReserveBytes(ctx, size.ByteCount)
+		if !errors.Is(guard.shortage, storage.ErrNoSpace) {
+			return guard, func() { s.Engine.GetDiskBudget().ReleaseBytes(size.ByteCount) }, guard.shortage
 		}
 	}
 	if !s.mayUseReserve(request.Group) {
@@ -63,9 +61,9 @@ func (s *Service) admitState(ctx context.Context, request Request, size estimate
 		return nil, nil, err
 	}
 	space := s.Engine.MeasureDiskSpace()
-	availableBytes := space.FreeBytes - s.Engine.GetFlushableBytes()
+	availableBytes := space.GetUsableBytes(storage.UseEssential)
 	guard.growthLimitBytes = availableBytes - min(space.ReserveBytes, availableBytes+s.growthBytes.Load())/keptReserveDivisor
-	guard.limitBytes = max(availableBytes-space.ReserveBytes/keptReserveDivisor, availableBytes/2)
+	guard.limitBytes = max(space.GetUsableBytes(storage.UseRepair), availableBytes/2)
 	return guard, func() {
 		s.retryTimes.Delete(request.Group)
 		if !guard.isAccepted {
@@ -96,7 +94,7 @@ func (g *spaceGuard) guardRecords(loader *storage.Loader, add func(base.Record) 
 		case g.shortage == nil:
 			if g.service.Engine.IsNearlyFull() && g.request.Group != base.SystemGroup {
 				g.service.shortageTime.Store(new(time.Now()))
-				return fmt.Errorf("%w: it became nearly full", errNoSpace)
+				return fmt.Errorf("%w: it became nearly full", storage.ErrNoSpace)
 			}
 		case loader.EstimateStoredBytes() > g.limitBytes:
 			return g.shortage

@@ -52,7 +52,6 @@ type Config struct {
 type Service struct {
 	Config
 	sending, receiving *limiter
-	space              spaceLedger
 	chains             chainTracker
 	// reserveUsers admits one state to the disk's reserve. retryTimes has the time.Time of each group's next attempt.
 	reserveUsers *semaphore.Weighted
@@ -66,7 +65,6 @@ type Service struct {
 // the peer is down, unless the node has stopped.
 func NewService(config Config, run func(peer base.NodeID, serve func(context.Context) error)) *Service {
 	s := &Service{Config: config, sending: newLimiter(config.Memory), receiving: newLimiter(config.Memory)}
-	s.space.getDiskSpace = config.Engine.GetDiskSpace
 	s.reserveUsers, s.chains.chains = semaphore.NewWeighted(1), map[chainKey]chain{}
 	estimateMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, request selection) (estimate, error) {
 		return s.estimateState(request)

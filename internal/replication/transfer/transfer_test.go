@@ -13,7 +13,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // flippingConnection inverts the byte at offset of what it reads, unless offset is negative.
@@ -54,22 +53,6 @@ func TestRecordsArriveIntactOrTheRunFails(t *testing.T) {
 			t.Errorf("%s: %d records with error %v, expected all records, or an error after a fault", name, len(received), err)
 		}
 	}
-}
-
-func TestStagedStatesStayOutOfTheDiskReserve(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ledger := spaceLedger{getDiskSpace: func() storage.DiskSpace {
-			return storage.DiskSpace{TotalBytes: 1000, FreeBytes: 400, ReserveBytes: 100}
-		}}
-		if err := ledger.reserve(t.Context(), 301); err == nil {
-			t.Fatal("a state that needs the reserve was admitted")
-		}
-		start := time.Now()
-		time.AfterFunc(time.Hour, func() { ledger.release(200) })
-		if err := errors.Join(ledger.reserve(t.Context(), 200), ledger.reserve(t.Context(), 200)); err != nil || time.Since(start) < time.Hour+spaceReportDelay {
-			t.Fatalf("the second state was admitted after %v with error %v, expected it to wait for the first", time.Since(start), err)
-		}
-	})
 }
 
 func TestSlowPeerDoesNotDelayTheTransfersOfAnother(t *testing.T) {

@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/lirawell/stillpoint/internal/storage"
+
 // evidenceDiskDivisor bounds the evidence of all replicas of a node to a part of its free disk space.
 const evidenceDiskDivisor = 8
 
@@ -18,7 +20,7 @@ func (s *Service) ComputeEvidenceLimit() EvidenceLimit {
 	for _, local := range shards {
 		usedBytes += local.GetEvidenceBytes()
 	}
-	limitBytes := max(space.FreeBytes-space.ReserveBytes, 0) / evidenceDiskDivisor
+	limitBytes := max(space.GetUsableBytes(storage.UseLiveData), 0) / evidenceDiskDivisor
 	if space.TotalBytes == 0 || usedBytes <= limitBytes {
 		return EvidenceLimit{}
 	}

@@ -46,6 +46,7 @@ const (
 const (
 	batchingCost, lowLatencyBatchingCost = 2048 * TransferCost, 2 * minNodeLimit
 	maxBatchingDelay                     = 80 * time.Millisecond
+	maxAdmittedBacklogDelay              = 200 * time.Millisecond
 	minQueueDelay                        = 30 * time.Millisecond
 )
 
@@ -171,14 +172,19 @@ func (a *AdmissionController) selectWindows(permit *Permit, write *Write) {
 // shard or a node that is slower than the rest.
 func (a *AdmissionController) getTargetDelays(now time.Duration) (nodeDelay, otherDelay time.Duration) {
 	nodeDelay = a.node.baseDelay + max(a.node.baseDelay/2, minQueueDelay)
-	if now >= a.networkLimitEndTime {
-		cost := float64(batchingCost)
-		if now < a.lightClientEndTime {
-			cost = lowLatencyBatchingCost
-		}
-		nodeDelay = max(nodeDelay, min(time.Duration(cost/max(a.node.meanRate, 1)*float64(time.Second)), maxBatchingDelay))
+	switch {
+	case now < a.networkLimitEndTime:
+	case now < a.lightClientEndTime:
+		nodeDelay = max(nodeDelay, a.computeBatchingDelay(lowLatencyBatchingCost))
+	default:
+		// A bounded backlog waits as long in its sockets as in progress, where it makes the batches larger.
+		nodeDelay = max(nodeDelay, a.computeBatchingDelay(batchingCost)) + min(a.contention.getBoundedBacklogDelay(now)/2, maxAdmittedBacklogDelay)
 	}
 	return nodeDelay, max(nodeDelay*3/2, 2*a.node.lastDelay)
+}
+
+func (a *AdmissionController) computeBatchingDelay(cost float64) time.Duration {
+	return min(time.Duration(cost/max(a.node.meanRate, 1)*float64(time.Second)), maxBatchingDelay)
 }
 
 func (a *AdmissionController) getMinLimit(now time.Duration, w *window) int {

@@ -98,14 +98,14 @@ func (c *Client) isLight(now time.Duration) bool {
 }
 
 // recordAdmission makes the node prefer latency to throughput for a light client. Without an overload, that client
-// must also write under half as much as the mean, because a closed loop's backlog gathers on some of its connections.
+// must also write clearly less than the mean, because a closed loop's backlog gathers on some of its connections.
 func (c *Client) recordAdmission(now time.Duration, cost int) {
 	a := c.controller
 	c.usage.cost, a.admittedCost = c.usage.cost+cost, a.admittedCost+cost
 	if now-c.usage.startTime < usageInterval {
 		return
 	}
-	isSmall := 2*c.usage.cost*c.countShares() < a.admittedCost-c.usage.earlierNodeCost
+	isSmall := c.usage.cost*c.countShares() < (a.admittedCost-c.usage.earlierNodeCost)*4/5
 	if c.isLight(now) && (isSmall || a.contention.isOverloaded(now)) {
 		a.lightClientEndTime = now + limitRetention
 	}

@@ -25,6 +25,8 @@ type contention struct {
 	// manyWaits has more waiting clients than a bulk load.
 	manyWaits       period
 	overloadEndTime time.Duration
+	// backlogDelay is a moving average of the delays of waiting writes.
+	backlogDelay time.Duration
 }
 
 // observeWait records that a write has no room, delay after its arrival, and reports whether it must be refused.
@@ -33,6 +35,7 @@ func (c *contention) observeWait(now, delay time.Duration, isIdle bool) (hasTime
 	if c.waiterCount > maxBulkClientCount {
 		c.manyWaits.extend(now)
 	}
+	c.backlogDelay += (delay - c.backlogDelay) / 16
 	isLasting := c.isOverloaded(now) || c.manyWaits.hasLasted(now, maxBurstDuration)
 	switch {
 	case isIdle:
@@ -49,6 +52,14 @@ func (c *contention) observeWait(now, delay time.Duration, isIdle bool) (hasTime
 }
 
 func (c *contention) isOverloaded(now time.Duration) bool { return now < c.overloadEndTime }
+
+// getBoundedBacklogDelay returns how long writes wait in a backlog that is no overload, or 0 if there is none.
+func (c *contention) getBoundedBacklogDelay(now time.Duration) time.Duration {
+	if c.isOverloaded(now) || !c.manyWaits.hasLasted(now, 0) {
+		return 0
+	}
+	return c.backlogDelay
+}
 
 // period is a sequence of events without a gap of maxContentionGap.
 type period struct{ startTime, endTime time.Duration }

@@ -105,7 +105,7 @@ type AdmissionController struct {
 	nextNetworkCheckTime, networkLimitEndTime time.Duration
 	// delayEndTime is limitRetention after any window last delayed a write.
 	delayEndTime time.Duration
-	// lightClientEndTime is limitRetention after the last write of a client that does not wait while others do.
+	// lightClientEndTime outlasts the last write of a light client by more than a brief backlog of that client does.
 	lightClientEndTime time.Duration
 	// clientBacklogEndTime is the latest backlogEndTime of any Client.
 	clientBacklogEndTime time.Duration

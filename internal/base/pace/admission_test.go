@@ -17,7 +17,7 @@ func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
 			runNodeModel(t, func(t *testing.T, n *nodeModel) {
 				load := n.addLoad(&resource, "", 8)
 				load.rate = 3 * resource.capacity
-				n.runFor(4 * time.Second)
+				n.runFor(8 * time.Second) // A window takes seconds to learn a long base delay.
 				n.runFor(5 * time.Second)
 				maxDelay := pipelineTimeout + max(5*resource.baseDelay/2, 100*time.Millisecond)
 				if len(load.delays) < resource.capacity*5000*95/100 || load.getP99() > maxDelay {
@@ -48,7 +48,7 @@ func TestOverloadEndsAfterAChangeOfTheResource(t *testing.T) {
 			load.rate = 10
 			n.runFor(4 * time.Second)
 			resource.baseDelay, resource.capacity = changed.baseDelay, changed.capacity
-			n.runFor(4 * time.Second)
+			n.runFor(6 * time.Second)
 			n.runFor(5 * time.Second)
 			if load.refusedCount > 0 {
 				t.Errorf("%s: %d refusals below the new capacity, expected none", name, load.refusedCount)

@@ -8,7 +8,7 @@ import (
 const (
 	// backlogPerWait is described at noteWait.
 	backlogPerWait = 8
-	// A light client gets lightShareFactor shares, but at most 1/lightShareFactor of a window.
+	// A light client gets lightShareFactor shares, but at most a third of a window.
 	lightShareFactor = 4
 	usageInterval    = 200 * time.Millisecond
 	// A window admits one write of any size from an idle client for each costPerIdleClient of its lowest limit.
@@ -107,7 +107,7 @@ func (c *Client) recordAdmission(now time.Duration, cost int) {
 	}
 	isSmall := c.usage.cost*c.countShares() < (a.admittedCost-c.usage.earlierNodeCost)*4/5
 	if c.isLight(now) && (isSmall || a.contention.isOverloaded(now)) {
-		a.lightClientEndTime = now + limitRetention
+		a.lightClientEndTime = now + 2*limitRetention
 	}
 	c.usage = usage{startTime: now, earlierNodeCost: a.admittedCost}
 }
@@ -118,8 +118,10 @@ func (c *Client) countShares() int { return c.controller.activeUserCount * c.use
 // gets more, so that it needs no wait while a limit falls, or beside a flooding client with more connections.
 func (c *Client) getShare(now time.Duration, w *window) int {
 	limit, shareCount := w.getLimit(now), c.countShares()
-	if c.isLight(now) {
-		return max(limit/shareCount, max(limit, w.cost)/max(shareCount/lightShareFactor, lightShareFactor))
+	// Many light clients must not raise the cost in progress without bound.
+	if c.isLight(now) && w.cost < max(2*limit, w.round.initialCost) {
+		recentCost := max(limit, w.cost, int(w.meanRate*w.lastDelay.Seconds()))
+		return max(limit/shareCount, recentCost/max(shareCount/lightShareFactor, 3))
 	}
 	return limit / shareCount
 }

@@ -54,9 +54,9 @@ type window struct {
 
 // round sums the writes that have finished since startTime.
 type round struct {
-	startTime             time.Duration
-	finishedCost, maxCost int
-	sampleCount           int
+	startTime                          time.Duration
+	initialCost, finishedCost, maxCost int
+	sampleCount                        int
 	// delaySum counts no write above twice the target, so that a minority of stalled ones is no overload.
 	delaySum, minDelay time.Duration
 	// hasDelayedWrite means that a write has found the window full.
@@ -103,7 +103,7 @@ func (w *window) endRound(now, targetDelay time.Duration, minLimit int) {
 		w.slowRoundCount = 0
 	}
 	w.updateBaseDelay(now, delay, ended.maxCost, minLimit)
-	w.round = round{startTime: now, maxCost: w.cost, hasDelayedWrite: w.waiters.Len() > 0}
+	w.round = round{startTime: now, initialCost: w.cost, maxCost: w.cost, hasDelayedWrite: w.waiters.Len() > 0}
 	// By Little's law, the first term is half of the change that would give the target delay. The second
 	// makes the windows of all nodes that share a bottleneck converge to similar limits.
 	rate := float64(ended.finishedCost) / (now - ended.startTime).Seconds()

@@ -46,6 +46,7 @@ func (f *fixture) startTransactions(prefix string, count int) *testClient {
 	for index := range commands {
 		commands[index] = fmt.Sprintf("TXN %s%d SET %[1]s%[2]d 1", prefix, index)
 	}
+	defer synctest.Wait()
 	return f.connect().send(commands...)
 }
 
@@ -75,8 +76,9 @@ func TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds(t 
 			})
 			client.expect(expected)
 		}
-		if refusedCount < 2*depth*9/10 {
-			t.Errorf("refused count = %d, expected at least %d", refusedCount, 2*depth*9/10)
+		// A new client gets up to a third of the writes in progress.
+		if refusedCount < depth {
+			t.Errorf("refused count = %d, expected at least %d", refusedCount, depth)
 		}
 		time.Sleep(2 * time.Second)
 		f.store.hold()
@@ -125,6 +127,7 @@ func (f *fixture) startWideTransactions(prefix string, count, keyCount int, valu
 			commands[index] += fmt.Sprintf(" SET %s%d:%d %s", prefix, index, key, value)
 		}
 	}
+	defer synctest.Wait()
 	return f.connect().send(commands...)
 }
 
@@ -166,37 +169,15 @@ func TestBurstOfTwoPipelinesOfHeavyTransactionsWaits(t *testing.T) {
 	})
 }
 
-func TestRefusedBacklogKeepsTheOrderOfRepliesAndAnswersItsReads(t *testing.T) {
-	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
-		client := f.connect()
-		client.send("SET read 1").expect("+OK")
-		f.store.hold()
-		for _, prefix := range []string{"a", "e", "f", "g", "h", "i"} {
-			f.startTransactions(prefix, DefaultLimits.MaxPipelineDepth-1)
-		}
-		time.Sleep(1100 * time.Millisecond)
-		// Each of these takes a sixteenth of the node's limit, so the last one exceeds any share.
-		for index := range 6 {
-			client.send(fmt.Sprintf("MSET%s", strings.Repeat(fmt.Sprintf(" wide%d 1", index), 512)))
-		}
-		client.send("SET wide5 2", "TXN id SET other 1", "GET read", "SET other 2", "PING", "SET other")
-		time.Sleep(100 * time.Millisecond)
-		f.store.release()
-		client.expect("+OK", "", "", "", "", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", `"1"`, "-TRYAGAIN", "+PONG", "-ERR")
-		if value := f.store.values["wide5"]; value != nil {
-			t.Errorf("wide5 = %q, expected no write behind the refused one", value)
-		}
-		client.send("SET other 3").expect("+OK")
-	})
-}
-
-func TestManyFullPipelinesAreRefusedAfterABurst(t *testing.T) {
+func TestManyFullPipelinesHaveTheirBacklogRefusedExceptItsReads(t *testing.T) {
 	const depth, count = 8, 2000
 	runSimulated(t, Limits{MaxPipelineDepth: depth}, func(t *testing.T, f *fixture) {
+		f.connect().send("SET read 1").expect("+OK")
 		f.store.hold()
-		for _, prefix := range []string{"a", "b", "c", "d"} {
+		for _, prefix := range []string{"b", "c", "d", "e", "f", "g", "h"} {
 			f.startTransactions(prefix, count)
 		}
+		client := f.startTransactions("a", count).send("SET other 1", "GET read", "DEL read", "PING", "SET other")
 		for range count / depth {
 			time.Sleep(20 * time.Millisecond)
 			f.store.update(func() {
@@ -206,8 +187,32 @@ func TestManyFullPipelinesAreRefusedAfterABurst(t *testing.T) {
 				f.store.held = nil
 			})
 		}
-		if appliedCount := len(f.store.values); appliedCount < 4*depth*45 || appliedCount > 3*count {
-			t.Errorf("applied count = %d, expected all of the first second, and at most %d", appliedCount, 3*count)
+		f.store.release()
+		synctest.Wait()
+		appliedCount := 0
+		for f.store.values[fmt.Sprint("a", appliedCount)] != nil {
+			appliedCount++
+		}
+		if appliedCount < 45*depth || appliedCount > count/2 {
+			t.Fatalf("applied count = %d, expected those of the first second, and at most %d", appliedCount, count/2)
+		}
+		client.expect(slices.Concat(slices.Repeat([]string{"+OK"}, appliedCount), slices.Repeat([]string{"-TRYAGAIN"}, count-appliedCount))...)
+		client.expect("-TRYAGAIN", `"1"`, "-TRYAGAIN", "+PONG", "-ERR")
+		client.send("SET other 2").expect("+OK")
+	})
+}
+
+func TestOnlyAConnectionThatKeepsScanningIsPaced(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		measureScans := func(count int) time.Duration {
+			client, startTime := f.connect(), time.Now()
+			for range count {
+				client.send("PREFIXSCAN {a}").expect("")
+			}
+			return time.Since(startTime)
+		}
+		if long, short := measureScans(1000), measureScans(20); long < 100*time.Millisecond || long > time.Second || short > 0 {
+			t.Errorf("1,000 scans took %v and 20 took %v, expected 0.1 to 1 s and no wait", long, short)
 		}
 	})
 }

@@ -71,6 +71,9 @@ The same benchmark then reads the files that it has left. Three runs each, CPU Â
 So the first scans of a group are slower. After these runs I made the merge start four times as early, which is after about 400 scans of a group of this size.
 Overwritten and deleted values also stay on the disk longer, within the limits of level 0.
 
+In `BenchmarkWrite`, 10 million uniform writes took 0.85, 0.75 and 0.71 Âµs each before, and 0.68, 0.77 and 0.71 after. With 3 million, beside other tests,
+they took 0.82, 0.74 and 0.64 before, and 0.74, 0.88 and 0.84 after. Inserts then took 1.86, 1.74 and 1.41 before, and 1.12, 1.33 and 1.31 after.
+
 ## SETs after transfers
 
 On 32 cores, with 3 nodes, 90 shards and ids kept for 2 s: 14 s of the ledger load with 8,192 in flight, then three runs of 5 s of peak SETs.

@@ -32,6 +32,10 @@ var (
 func listRestoreScenarios() []scenario {
 	return []scenario{
 		{"restore/90-shards", measureRestore(smallCluster)},
+		{"restore/in-place", measureRestoreInPlace(smallCluster)},
+		{"restore/in-place-1-node", measureRestoreInPlace(devcluster.Options{NodeCount: 1, ShardCount: 90})},
+		{"restore/payments-with-checkpoints", measureCheckpointCost("2h")},
+		{"restore/payments-without-checkpoints", measureCheckpointCost("0")},
 		{"restore/s3", measureRestoreFromBucket},
 		{"restore/1-shard", measureRestore(devcluster.Options{NodeCount: 3, ShardCount: 1})},
 		{"restore/1-shard-1-replica", measureRestore(devcluster.Options{NodeCount: 1, ShardCount: 1})},

@@ -59,6 +59,7 @@ var actions = []action{
 	{"large-values", kindCommand, writeLargeValues},
 
 	{"restore", kindIncident, restoreCut},
+	{"restore-checkpoint", kindIncident, restoreFromCheckpoints},
 	{"restore-cut-off", kindIncident, restoreOverCutOffNodes},
 	{"recover", kindIncident, recoverDestroyedNodes},
 	{"recover-cut-off", kindIncident, recoverCutOffNodes},

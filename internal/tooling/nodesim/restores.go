@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
@@ -48,7 +51,23 @@ func restoreCut(r *round, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	source := drawElement(random, listed...)
+	return r.restoreDuringActions(random, drawElement(random, listed...))
+}
+
+// restoreFromCheckpoints is restoreCut for one of the last cuts, after further actions during frequent checkpoints.
+func restoreFromCheckpoints(r *round, random *rand.Rand) error {
+	_ = tryRoute(r, snapshot.UpdateSettingsRoute, snapshot.SettingsChange{CheckpointWindow: new(catalog.Duration(12 * time.Second))}) // It only makes checkpoints likely.
+	r.startActions(random, random.IntN(2), 1).Wait()
+	time.Sleep(drawDuration(random, 3*time.Second, 6*time.Second))
+	listed, err := r.auditor.readNewCuts(r.ctx)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(listed, func(first, second *cut) int { return second.CutTime.Compare(first.CutTime) })
+	return r.restoreDuringActions(random, drawElement(random, listed[:min(len(listed), 2)]...))
+}
+
+func (r *round) restoreDuringActions(random *rand.Rand, source *cut) error {
 	others := r.startActions(random, random.IntN(3), 1)
 	defer others.Wait()
 	time.Sleep(drawDuration(random, 50*time.Millisecond, 2*time.Second))
@@ -80,6 +99,7 @@ func (r *round) recordRestore(source *cut, operation restore.Operation) error {
 	if operation.State != restore.StateComplete {
 		return nil
 	}
+	r.Trace.Info("restored", "checkpoint_replica_count", operation.CheckpointReplicaCount)
 	restored := rewind{start: operation.SwitchTime.Sub(r.origin), source: source.state, generation: operation.Generation}
 	if operation.SafetySnapshotID != "" {
 		safety, _, err := r.auditor.readUnlessDeleted(r.ctx, operation.SafetySnapshotID)

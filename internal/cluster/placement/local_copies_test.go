@@ -22,4 +22,10 @@ func TestLocalCopiesArePreferredWithinZones(t *testing.T) {
 	if layout := PreferLocalCopies(planned, nodes, holders); !slices.EqualFunc(layout.Shards, expected, slices.Equal) {
 		t.Errorf("replicas = %v, expected %v", layout.Shards, expected)
 	}
+
+	holders = slices.Repeat([][]base.NodeID{{2}}, 7)
+	planned.Shards, expected = slices.Repeat(planned.Shards[:1], len(holders)), slices.Repeat([][]base.NodeID{{2, 3, 5}}, len(holders))
+	if layout := PreferLocalCopies(planned, nodes, holders); !slices.EqualFunc(layout.Shards, expected, slices.Equal) {
+		t.Errorf("replicas with many missing copies = %v, expected %v", layout.Shards, expected)
+	}
 }

@@ -39,3 +39,43 @@ with appends, and whose replies wait for the acknowledgement. It costs a read ab
 
 Followers also collect entries for 20 ms before they wake an apply worker. That was not measured by itself;
 [write-path-roofline.md](write-path-roofline.md) found 1 to 5% for the same idea.
+
+## Exclusive rounds (0.3)
+
+The profile of a transfer suggested that one sync and one batch per peer in each round would save 35 to 50% of the CPU time at low load and on many nodes.
+**It saves packets, and next to no CPU time.** A node's 30 shards still get about one command per entry, so the work per entry stays, and
+every client packet still wakes a thread.
+
+An exclusive round spaces the syncs, sends all appends, acknowledgements and quorum checks when a sync ends, and joins the transaction messages of each busy link.
+Its interval is four times the queueing delay of the peers' batches, from 2 to 10 ms. That delay comes from the clock in each batch header, less its recent minimum.
+It thus excludes distance, the disk and the rounds themselves, and also a queue that never drains.
+
+5222cb2 used such rounds whenever batches queued, and a1ce20a keeps them to nodes with at least 64 transaction peers. Three alternating runs of 2 to 3 s on 32 cores with
+`benchmarks/transferprofile/measure.py`; the second column also has the changes of [wake-ups-and-packets.md](wake-ups-and-packets.md). The host was busy: its processors kept
+the first column's runs waiting for 54, 3 and 22 s, and the second's for 87, 25 and 102 s.
+
+| Payment load | Figure | Before | Whenever batches queue |
+|---|---|---|---|
+| 12 nodes, 15,000/s | CPU µs per transfer | 1,275; 1,310; 1,278 | 1,128; 1,150; 1,021 |
+| | Peer packets per transfer | 6.9; 9.7; 9.6 | 5.9; 6.6; 4.7 |
+| | Raft batches per transfer | 1.7; 3.8; 3.8 | 1.1; 1.4; 0.8 |
+| | Write p99, ms | 25; 11; 14 | 26; 12; 45 |
+| | Read p50, ms | 3.5; 1.3; 1.4 | 4.6; 2.7; 7.1 |
+| 48 nodes, peak | CPU µs per transfer | 821; 580; 582 | 592; 579; 577 |
+| | Peer packets per transfer | 5.8; 5.2; 5.0 | 3.9; 3.9; 3.9 |
+| | Thousands a second | 30; 45; 43 | 39; 41; 40 |
+| 3 nodes, 512 in flight, hot account near zero | Thousands a second | 34; 44; 41 | **32; 29; 34** |
+
+So where processors are the limit, they lose. They stay for large clusters, which were limited by packets. **That case was not measured at its size.** With the bound
+lowered to one peer, six nodes passed the checker through a freeze and a kill, without a failed payment.
+
+The parts by themselves, with a fixed interval of 10 ms, on 12 nodes that shared four cores with 1,536 operations in flight (one run each):
+
+| Variant | CPU µs per transfer | Peer packets | Syncs |
+|---|---|---|---|
+| None | 391 | 3.9 | 0.18 |
+| Proposals and quorum checks wait | 404 | 3.2 | 0.12 |
+| And transaction messages | 399 | 1.6 | 0.14 |
+| And syncs | 345 | 1.5 | 0.09 |
+
+On 50 nodes at 20 transfers a second each, rounds of 15 ms saved 13% of the CPU time and doubled the latency, so rounds still need 1,000 proposals a second.

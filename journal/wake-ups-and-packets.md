@@ -33,6 +33,17 @@ Together, without the slack, on three nodes and 32 cores with 2,000 SETs and 2,0
 The 50 processes then took 3.3 to 3.5 ms for a transfer, and completed six snapshots in six attempts. **I expected far less.** But the cores stay nearly full, because
 a node that runs sooner syncs more often and shares less.
 
+## The goals are missed
+
+64082ab on 32 cores of a busy host, one run each of 4 s or more. It includes the changes to transactions, storage and admission. The figures of 0.2.1 are from earlier, quieter runs.
+
+| Payment load | 0.2.1 | 64082ab | Goal |
+|---|---|---|---|
+| 12 nodes, 15,000/s | 1,180 µs; p99 11 ms | 1,231 µs; p99 19 ms | 790 µs; p99 11 ms |
+| 24 nodes, peak | | 390 µs; 61,000/s | |
+| 48 nodes, peak | 480 µs; 53,000/s | 903 µs, half in the kernel; 26,000/s | 160 µs |
+| 400 processes with `--memory 256MiB` | Unfinished at 3,000/s | At 8,000/s, the generator fell behind and a snapshot timed out. | 8,000/s with snapshots |
+
 ## Not built
 
 | Option | Why not |
@@ -42,4 +53,4 @@ a node that runs sooner syncs more often and shares less.
 | Clearing `TCP_QUICKACK` on sparse links every 40 ms | In a model on loopback, packets per message fell from 1.72 to 1.51. It would add up to 40 ms to the round trips by which congestion is detected. |
 | Relaying transaction messages through a grid of 20 by 20 nodes | By calculation, 4,600 packets a second instead of 6,000, for a second hop and rounds of 5 ms |
 | Asynchronous I/O for the log | `io_submit` can block on the journal, which outside the scheduler would stop the whole process at the next collection. |
-| A sharded Core | Whether its mutex limits a node with 16 cores was not measured. |
+| A sharded Core | A lone node at its peak used 5.4 of 32 cores: 0.15 to flush the Core, and 1.4 in the two serial transaction roles. It had no followers. |

@@ -128,7 +128,7 @@ func TestRoundsAreExclusiveOnlyWhileBatchesQueue(t *testing.T) {
 	}
 }
 
-func TestExclusiveRoundsSpaceSyncsAndAnswerEveryRequest(t *testing.T) {
+func TestExclusiveRoundsDelayButAnswerEveryRequest(t *testing.T) {
 	c := newTestCluster(t)
 	c.write(1)
 	for _, n := range c.nodes {
@@ -148,5 +148,23 @@ func TestExclusiveRoundsSpaceSyncsAndAnswerEveryRequest(t *testing.T) {
 	}
 	if elapsed, expected := time.Since(startTime), writeCount/2*maxRoundInterval; elapsed < expected {
 		t.Errorf("%d writes took %v, expected at least %v", writeCount, elapsed, expected)
+	}
+}
+
+func TestExclusiveRoundsDelayOnlySmallSyncsThatNoElectionAwaits(t *testing.T) {
+	for name, test := range map[string]struct {
+		isExclusive, expected bool
+		next                  logWrite
+	}{
+		"entries":         {isExclusive: true, expected: true},
+		"ordinary rounds": {},
+		"a vote":          {isExclusive: true, next: logWrite{isUrgent: true}},
+		"a large frame":   {isExclusive: true, next: logWrite{payload: make([]byte, maxInlineProposalBytes+1)}},
+	} {
+		h := &Host{core: &Core{logWriter: logWriter{next: &test.next}}}
+		h.schedule, h.syncTime = roundSchedule{time.Hour, test.isExclusive}, time.Now()
+		if isDelayed := h.getSyncDelayLocked() > 0; isDelayed != test.expected {
+			t.Errorf("%s: isDelayed = %v, expected %v", name, isDelayed, test.expected)
+		}
 	}
 }

@@ -29,9 +29,11 @@ const (
 
 	// minNodeLimit is too little work to queue for a processor or a disk, so a lower limit would only
 	// cost throughput. A network can be saturated by a few writes, and then minNetworkLimit applies.
-	minNodeLimit, minNetworkLimit = 128 * TransferCost, TransferCost
+	minNodeLimit, minNetworkLimit = 128 * TransferCost, 4 * TransferCost
 	// minClusterLimit is the lowest sum of the limits that all nodes have for one other node or its shards.
-	minClusterLimit = 8 * minNodeLimit
+	minClusterLimit = 4 * minNodeLimit
+	// A queue that other nodes fill does not shorten with the limit of this one, and must not pass for a base delay.
+	maxRemoteBaseDelay, maxNetworkBaseDelay = 200 * time.Millisecond, 50 * time.Millisecond
 	// networkLimitRetention is how long the network counts as the bottleneck after TCP last showed that.
 	networkLimitRetention = 30 * time.Second
 	networkCheckInterval  = 100 * time.Millisecond
@@ -174,27 +176,30 @@ func (a *AdmissionController) getTargetDelays(now time.Duration) (nodeDelay, oth
 	nodeDelay = a.node.baseDelay + max(a.node.baseDelay/2, minQueueDelay)
 	switch {
 	case now < a.networkLimitEndTime:
+		return nodeDelay, nodeDelay * 3 / 2
 	case now < a.lightClientEndTime:
 		nodeDelay = max(nodeDelay, a.computeBatchingDelay(lowLatencyBatchingCost))
 	default:
 		// A bounded backlog waits as long in its sockets as in progress, where it makes the batches larger.
 		nodeDelay = max(nodeDelay, a.computeBatchingDelay(batchingCost)) + min(a.contention.getBoundedBacklogDelay(now)/2, maxAdmittedBacklogDelay)
 	}
-	return nodeDelay, max(nodeDelay*3/2, 2*a.node.lastDelay)
+	return nodeDelay, max(nodeDelay*3/2, min(2*a.node.lastDelay, 3*nodeDelay))
 }
 
 func (a *AdmissionController) computeBatchingDelay(cost float64) time.Duration {
 	return min(time.Duration(cost/max(a.node.meanRate, 1)*float64(time.Second)), maxBatchingDelay)
 }
 
-func (a *AdmissionController) getMinLimit(now time.Duration, w *window) int {
-	switch {
-	case now < a.networkLimitEndTime:
-		return minNetworkLimit
+func (a *AdmissionController) getBounds(now time.Duration, w *window) bounds {
+	switch lacksPackets, nodeCount := now < a.networkLimitEndTime, float64(max(a.nodeCount, 1)); {
+	case lacksPackets && w.isRemote:
+		return bounds{minNetworkLimit / nodeCount, maxNetworkBaseDelay}
+	case lacksPackets:
+		return bounds{minNetworkLimit, maxNetworkBaseDelay}
 	case w.isRemote:
-		return min(max(minClusterLimit/max(a.nodeCount, 1), 2*TransferCost), minNodeLimit)
+		return bounds{min(max(minClusterLimit/nodeCount, 2*TransferCost), minNodeLimit), maxRemoteBaseDelay}
 	default:
-		return minNodeLimit
+		return bounds{minNodeLimit, math.MaxInt64}
 	}
 }
 
@@ -227,9 +232,9 @@ func (a *AdmissionController) observeDelay(now time.Duration, permit *Permit, is
 		if isLowerBound && delay <= targetDelay {
 			continue
 		}
-		w.addSample(delay, targetDelay)
+		w.addSample(now, delay, targetDelay)
 		if now-w.round.startTime >= minRoundDuration {
-			w.endRound(now, targetDelay, a.getMinLimit(now, w))
+			w.endRound(now, targetDelay, a.getBounds(now, w))
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (c *Client) hasRoom(now time.Duration, w *window, cost int) bool {
 	case w.cost < limit && w.waiters.Len() == 0:
 	case c.creditWindow == w && c.creditCost > 0:
 	case c.cost <= c.getShare(now, w):
-	case c.cost == cost && w.writeCount*costPerIdleClient < min(limit, a.getMinLimit(now, w)):
+	case c.cost == cost && w.writeCount*costPerIdleClient < min(limit, int(a.getBounds(now, w).minLimit)):
 	case a.isBarrierBacklog(now) && now >= a.delayEndTime: // A barrier alone must cause no refusal.
 	default:
 		return false

@@ -9,7 +9,8 @@ import (
 // journal/flow-control.md has the measurements behind these constants.
 const (
 	// A round lasts until the first write that finishes after minRoundDuration.
-	minRoundDuration = 50 * time.Millisecond
+	minRoundDuration    = 50 * time.Millisecond
+	minRoundSampleCount = 8
 	// slowRoundThreshold is the number of consecutive slow rounds that lowers a limit, unless every write of a
 	// round is slow. One is only a burst, an election or a slow sync.
 	slowRoundThreshold = 2
@@ -19,6 +20,9 @@ const (
 	// without a slow round or a delayed write.
 	initialLimit   = 4096 * TransferCost
 	limitRetention = time.Second
+	// remoteLimitRetention applies instead to another node and its shards, which a node of a large cluster rarely uses.
+	remoteLimitRetention = 5 * time.Second
+	maxPause             = time.Second
 	// stalledLimit applies once a window has finished no write for stallTimeout beyond twice its base delay,
 	// so that a stalled shard does not fill the window of the node.
 	stalledLimit = 512 * TransferCost
@@ -46,6 +50,8 @@ type window struct {
 	minLimitStartTime time.Duration
 	// progressTime is when a write last finished, or started in the empty window.
 	progressTime time.Duration
+	// A limit below one transfer is kept on average, by a pause after each write until pauseEndTime.
+	pauseEndTime time.Duration
 	// limitEndTime is when limit returns to initialLimit.
 	limitEndTime time.Duration
 	// waiters has a *waiter for each blocked call of Client.Admit.
@@ -63,18 +69,36 @@ type round struct {
 	hasDelayedWrite bool
 }
 
+// bounds limit the adjustments of a window.
+type bounds struct {
+	minLimit float64
+	// A delay above maxBaseDelay is always taken for a queue.
+	maxBaseDelay time.Duration
+}
+
+func (w *window) getRetention() time.Duration {
+	if w.isRemote {
+		return remoteLimitRetention
+	}
+	return limitRetention
+}
+
+// getLimit returns 0 during a pause.
 func (w *window) getLimit(now time.Duration) int {
 	if now >= w.limitEndTime {
 		w.limit = initialLimit
 	}
-	if !w.isShared && w.writeCount > 0 && now-w.progressTime > stallTimeout+2*w.baseDelay {
-		return min(int(w.limit), stalledLimit)
+	if now < w.pauseEndTime {
+		return 0
 	}
-	return int(w.limit)
+	if !w.isShared && w.writeCount > 0 && now-w.progressTime > stallTimeout+2*w.baseDelay {
+		return min(int(math.Ceil(w.limit)), stalledLimit)
+	}
+	return int(math.Ceil(w.limit))
 }
 
 func (w *window) noteDelayedWrite(now time.Duration) {
-	w.round.hasDelayedWrite, w.limitEndTime = true, now+limitRetention
+	w.round.hasDelayedWrite, w.limitEndTime = true, now+w.getRetention()
 }
 
 func (w *window) startWrite(now time.Duration, cost int) {
@@ -85,7 +109,10 @@ func (w *window) startWrite(now time.Duration, cost int) {
 	w.round.maxCost = max(w.round.maxCost, w.cost)
 }
 
-func (w *window) addSample(delay, targetDelay time.Duration) {
+func (w *window) addSample(now, delay, targetDelay time.Duration) {
+	if w.limit < TransferCost {
+		w.pauseEndTime = now + min(time.Duration(float64(delay)*(TransferCost/w.limit-1)), maxPause)
+	}
 	if w.round.sampleCount == 0 {
 		w.round.minDelay = math.MaxInt64
 	}
@@ -94,35 +121,41 @@ func (w *window) addSample(delay, targetDelay time.Duration) {
 	w.round.minDelay = min(w.round.minDelay, delay)
 }
 
-// endRound adjusts the limit, but does not lower it below minLimit. The round must have a sample.
-func (w *window) endRound(now, targetDelay time.Duration, minLimit int) {
+// endRound adjusts the limit. The round must have a sample.
+func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	ended := w.round
 	delay := max(ended.delaySum/time.Duration(ended.sampleCount), ended.minDelay)
 	w.slowRoundCount++
 	if delay <= targetDelay {
 		w.slowRoundCount = 0
 	}
-	w.updateBaseDelay(now, delay, ended.maxCost, minLimit)
+	w.updateBaseDelay(now, delay, ended.maxCost, allowed)
 	w.round = round{startTime: now, initialCost: w.cost, maxCost: w.cost, hasDelayedWrite: w.waiters.Len() > 0}
 	// By Little's law, the first term is half of the change that would give the target delay. The second
 	// makes the windows of all nodes that share a bottleneck converge to similar limits.
 	rate := float64(ended.finishedCost) / (now - ended.startTime).Seconds()
 	w.lastDelay, w.meanRate = delay, w.meanRate+(rate-w.meanRate)/4
-	change := w.meanRate*(targetDelay-delay).Seconds()/2 + float64(minLimit)/16
+	change := w.meanRate*(targetDelay-delay).Seconds()/2 + allowed.minLimit/16
 	if delay > targetDelay*3/4 { // A change shows only after a whole delay, and would oscillate around the target.
 		change *= min(float64(now-ended.startTime)/float64(targetDelay), 1)
 	}
+	if ended.sampleCount < minRoundSampleCount { // A few writes may have waited for another of their resources.
+		change = max(change, -min(w.limit, float64(ended.maxCost))/3)
+	}
 	switch {
+	case w.limit < TransferCost && delay < targetDelay:
+		w.limit *= 2 - float64(delay)/float64(targetDelay)
 	case change > 0 && ended.hasDelayedWrite:
 		w.limit += min(change, w.limit)
 	case change < 0 && (w.slowRoundCount >= slowRoundThreshold || ended.minDelay > targetDelay):
-		lowered := max(min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()*3/4, float64(minLimit))
-		w.limit, w.limitEndTime = min(w.limit, lowered), now+limitRetention
+		lowered := max(min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()*3/4, allowed.minLimit)
+		w.limit, w.limitEndTime = min(w.limit, lowered), now+w.getRetention()
 	}
 }
 
 // updateBaseDelay raises baseDelay only after delays that no lower limit could have shortened.
-func (w *window) updateBaseDelay(now, delay time.Duration, maxCost, minLimit int) {
+func (w *window) updateBaseDelay(now, delay time.Duration, maxCost int, allowed bounds) {
+	minLimit := int(allowed.minLimit)
 	isAtMinLimit := w.slowRoundCount > 0 && w.round.hasDelayedWrite && int(w.limit) <= minLimit && w.cost <= 2*minLimit
 	if !isAtMinLimit {
 		w.minLimitStartTime = now
@@ -130,7 +163,8 @@ func (w *window) updateBaseDelay(now, delay time.Duration, maxCost, minLimit int
 	switch {
 	case delay < w.baseDelay || now-w.minLimitStartTime > baseDelayRoundTripCount*delay:
 		w.baseDelay = delay
-	case maxCost <= minLimit:
+	case maxCost <= minLimit && !w.round.hasDelayedWrite:
 		w.baseDelay += min(delay-w.baseDelay, minQueueDelay) / 64
 	}
+	w.baseDelay = min(w.baseDelay, allowed.maxBaseDelay)
 }

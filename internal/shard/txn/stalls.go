@@ -14,6 +14,8 @@ const (
 	// from a stall, requests wait until the failure detector would take it for down.
 	stallTimeout   = 200 * time.Millisecond
 	stallRetention = 10 * time.Second
+	// Meanwhile a request to it is late and not lost, so saturatedResendTimeout replaces resendTimeout.
+	saturatedResendTimeout = time.Second
 )
 
 // dialObserver is an optional part of an Environment.
@@ -33,6 +35,8 @@ type stallHistory struct {
 	// startTime is that of the last suspicion. The node counts as saturated until saturationEndTime.
 	startTime, saturationEndTime time.Duration
 }
+
+func (n *network) isSaturated(node base.NodeID) bool { return n.now < n.stalls[node].saturationEndTime }
 
 func (n *network) noteSuspicion(node base.NodeID) {
 	n.suspects[node] = n.now
@@ -60,7 +64,7 @@ func (n *network) hasStallTimedOut(d *delivery, wasSuspected bool) bool {
 	if observer, isObserver := n.Environment.(dialObserver); isObserver && wasSuspected && observer.HasDialFailed(d.target) {
 		return true
 	}
-	if n.now < n.stalls[d.target].saturationEndTime {
+	if n.isSaturated(d.target) {
 		return n.now-d.firstSendTime >= transport.SilenceTimeout
 	}
 	return n.now-d.firstSendTime >= stallTimeout

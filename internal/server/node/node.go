@@ -14,7 +14,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
@@ -113,7 +112,6 @@ func Run(ctx context.Context, config Config, environment Environment) error {
 	if environment.OwnsProcess {
 		setMemoryLimit(config.MemoryBytes)
 		go adjustGCPercent(ctx)
-		go memory.CollapseHugePages(ctx)
 	}
 	config.SnapshotKeys.OpenDriver = environment.OpenRepositoryDriver
 	n := &Node{Config: config, Environment: environment, Budget: newBudget(config.MemoryBytes), Logger: environment.Logger, failures: make(chan error, 1)}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package memory
-
-import "context"
-
-// CollapseHugePages needs Linux, and does nothing elsewhere.
-func CollapseHugePages(context.Context) {}

@@ -58,3 +58,21 @@ for about a second, before the fence, so it covers less of a small repository th
 
 The first placement spread every replica without a checkpoint over all nodes. With 62% of them missing, 50 nodes all became Raft peers, logged 2,218 lost
 peers, and took 3.4 to 6.7 s to start the shards. A run with 400 processes lost its coordinator. Now only a few are spread: 2 lost peers, and 1.5 to 1.7 s.
+
+## Results
+
+`benchmarks` scenarios `restore/in-place` and `restore/payments-with*`: 3 nodes, 90 shards, 3,750 transfers a second, four shared cores. Single runs.
+
+| Data | Restore | Undo | Clients refused | Read, of one copy |
+|---|---|---|---|---|
+| 0.15 GB | 3.0 s | 2.7 s | 0.8 s | 8.8% |
+| 1.5 GB | 2.4 s | 2.3 s | 0.6 s | 0.7% |
+| 0.5 GB, S3 with 50 ms | 12.9 s | 9.1 s | 2.8 s | 2.8% |
+
+Misses:
+
+- The S3 run exceeds 10 s. Increments are read piece by piece; reading whole packs is the next step.
+- 400 idle processes with 12,000 shards on 32 cores took 19.5 s: 7.4 s to stage, 1.5 s fenced, and 8.7 s to start the new groups. A second restore directly after it
+  exceeded 25 s. The start is not profiled. The erasure of the old replicas runs beside it.
+- On 0.3 GB, where checkpoints are most frequent, the write p99 was 24, 69 and 32 ms with them, and 20, 21 and 31 ms without. They cost 1 to 3.5% of CPU.
+- A node of 30 GB and a dense node are not measured.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -18,8 +19,9 @@ import (
 const newPasswordVariable = variablePrefix + "NEW_PASSWORD"
 
 type userSummary struct {
-	Name  string   `json:"name"`
-	Roles []string `json:"roles"`
+	Name        string   `json:"name"`
+	Roles       []string `json:"roles"`
+	KeyPrefixes []string `json:"key_prefixes,omitempty"`
 }
 
 func init() {
@@ -35,16 +37,20 @@ func addUsersFileFlag(command *cobra.Command, path *string) {
 
 func newUserAddCommand() *cobra.Command {
 	var usersFile, passwordFile string
-	var roleNames []string
+	var roleNames, keyPrefixes []string
+	var hasAllKeys bool
 	command := &cobra.Command{
 		Use:   "add NAME",
 		Short: "Add a user, or replace a user's password and roles",
 		Long: `Add a user to a users file, or replace that user's password and roles.
 
 The password comes from --new-password-file, from ` + newPasswordVariable + `, or from a prompt.
+With --key-prefix, any other key or transaction id gets NOPERM, and no listing shows it.
+An existing user keeps its key prefixes, unless --key-prefix or --all-keys is given.
 Copy the file to every node; each node reloads it within 2 s.`,
 		Example: `  stillpoint user add alice --roles admin --users-file users
-  stillpoint user add payments --roles read,write --users-file users --new-password-file payments.password`,
+  stillpoint user add payments --roles read,write --users-file users --new-password-file payments.password
+  stillpoint user add loyalty --roles write --key-prefix loyalty: --key-prefix '{loyalty:' --users-file users`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			roles, err := auth.ParseRoles(roleNames)
@@ -68,11 +74,18 @@ Copy the file to every node; each node reloads it within 2 s.`,
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			// A new hash of the same password would end the user's open sessions.
+			account.KeyPrefixes = keyPrefixes
 			for _, previous := range accounts {
+				if previous.Name == account.Name && keyPrefixes == nil && !hasAllKeys {
+					account.KeyPrefixes = previous.KeyPrefixes
+				}
+				// A new hash of the same password would end the user's open sessions.
 				if previous.Name == account.Name && previous.HasPassword(password) {
 					account.PasswordHash = previous.PasswordHash
 				}
+			}
+			if err := account.KeyPrefixes.Validate(roles); err != nil {
+				return newUsageError("key prefixes %q: %v; change --roles or --key-prefix, or give --all-keys", account.KeyPrefixes, err)
 			}
 			return saveAccounts(command, usersFile, append(removeAccount(accounts, account.Name), account))
 		},
@@ -80,6 +93,9 @@ Copy the file to every node; each node reloads it within 2 s.`,
 	addUsersFileFlag(command, &usersFile)
 	command.Flags().StringSliceVar(&roleNames, "roles", nil, "comma-separated `roles`: read, write, snapshot, admin")
 	command.Flags().StringVar(&passwordFile, "new-password-file", "", "`file` with the new password (or set "+newPasswordVariable+")")
+	command.Flags().StringArrayVar(&keyPrefixes, "key-prefix", nil, "permit only the keys and transaction ids that start with this `text` (repeatable)")
+	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "remove the key prefixes of an existing user")
+	command.MarkFlagsMutuallyExclusive("key-prefix", "all-keys")
 	_ = command.MarkFlagRequired("roles")
 	return command
 }
@@ -147,12 +163,16 @@ func saveAccounts(command *cobra.Command, usersFile string, accounts []auth.Acco
 func printAccounts(command *cobra.Command, accounts []auth.Account) error {
 	summaries := []userSummary{}
 	for _, account := range accounts {
-		summaries = append(summaries, userSummary{account.Name, account.Roles.ListNames()})
+		summaries = append(summaries, userSummary{account.Name, account.Roles.ListNames(), account.KeyPrefixes})
 	}
 	return printResult(command, summaries, func(output io.Writer) {
-		_, _ = fmt.Fprintln(output, "USER\tROLES")
+		_, _ = fmt.Fprintln(output, "USER\tROLES\tKEY PREFIXES")
 		for _, account := range accounts {
-			_, _ = fmt.Fprintf(output, "%s\t%s\n", account.Name, account.Roles)
+			prefixes := "all keys"
+			if account.KeyPrefixes != nil {
+				prefixes = strings.Trim(fmt.Sprintf("%q", account.KeyPrefixes), "[]")
+			}
+			_, _ = fmt.Fprintf(output, "%s\t%s\t%s\n", account.Name, account.Roles, prefixes)
 		}
 	})
 }

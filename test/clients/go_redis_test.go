@@ -130,6 +130,15 @@ func TestGoRedis(t *testing.T) {
 			if err := client.Set(ctx, key, value, 0).Err(); err != nil {
 				return err
 			}
+			tag := "{" + key + "}"
+			if err := client.MSet(ctx, tag+"a", value, tag+"b", value).Err(); err != nil {
+				return err
+			}
+			status, statusErr := client.Do(ctx, "TXNSTATUS", "pay:"+value).Text()
+			page, pageErr := client.Do(ctx, "PREFIXSCAN", tag, "BEFORE", tag+"b").StringSlice()
+			if err := compareReply(status+strings.Join(page, "="), cmp.Or(statusErr, pageErr), "COMMITTED"+tag+"a="+value); err != nil {
+				return err
+			}
 			single, pipeline := client.Get(ctx, key), client.Pipeline()
 			pipeline.Set(ctx, key+":a", value, 0)
 			pipeline.Set(ctx, key+":b", value, time.Hour)

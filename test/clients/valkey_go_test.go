@@ -101,6 +101,15 @@ func TestValkeyGo(t *testing.T) {
 			if err := client.Do(ctx, client.B().Set().Key(key).Value(value).Build()).Error(); err != nil {
 				return err
 			}
+			tag := "{" + key + "}"
+			if err := client.Do(ctx, client.B().Mset().KeyValue().KeyValue(tag+"a", value).KeyValue(tag+"b", value).Build()).Error(); err != nil {
+				return err
+			}
+			status, statusErr := client.Do(ctx, client.B().Arbitrary("TXNSTATUS").Keys("pay:"+value).Build()).ToString()
+			page, pageErr := client.Do(ctx, client.B().Arbitrary("PREFIXSCAN").Keys(tag).Args("BEFORE", tag+"b").Build()).AsStrSlice()
+			if err := compareReply(status+strings.Join(page, "="), cmp.Or(statusErr, pageErr), "COMMITTED"+tag+"a="+value); err != nil {
+				return err
+			}
 			single, singleErr := client.Do(ctx, client.B().Get().Key(key).Build()).ToString()
 			results := client.DoMulti(ctx,
 				client.B().Set().Key(key+":a").Value(value).Build(),

@@ -44,13 +44,18 @@ func TestPrefixScanMatchesASortedMapInOnePipeline(t *testing.T) {
 			scan += " AFTER " + after
 			keys = slices.DeleteFunc(keys, func(key string) bool { return strings.Compare(key, after) != direction })
 		}
-		var pairs []string
-		for _, key := range keys {
-			if strings.HasPrefix(key, prefix) && len(pairs) < count {
-				pairs = append(pairs, fmt.Sprintf("%q %q", key, values[key]))
+		formatPage := func() string {
+			var pairs []string
+			for _, key := range keys {
+				if strings.HasPrefix(key, prefix) && len(pairs) < count {
+					pairs = append(pairs, fmt.Sprintf("%q %q", key, values[key]))
+				}
 			}
+			return "*[" + strings.Join(pairs, " ") + "]"
 		}
-		commands, expected = append(commands, write, scan), append(expected, "+OK", "*["+strings.Join(pairs, " ")+"]")
+		commands, expected = append(commands, write, scan), append(expected, "+OK", formatPage())
+		keys = slices.DeleteFunc(keys, func(listed string) bool { return strings.Compare(key, listed) != direction })
+		commands, expected = append(commands, scan+" BEFORE "+key), append(expected, formatPage())
 	}
 	for index, reply := range client.runPipeline(commands...) {
 		if reply.String() != expected[index] {
@@ -58,7 +63,7 @@ func TestPrefixScanMatchesASortedMapInOnePipeline(t *testing.T) {
 		}
 	}
 
-	for _, command := range []string{"PREFIXSCAN acct", "PREFIXSCAN {acct", "PREFIXSCAN {}{a}", "PREFIXSCAN {a} COUNT 0", "PREFIXSCAN {a} AFTER", "PREFIXSCAN {a} COUNT 1 COUNT 2"} {
+	for _, command := range []string{"PREFIXSCAN acct", "PREFIXSCAN {acct", "PREFIXSCAN {}{a}", "PREFIXSCAN {a} COUNT 0", "PREFIXSCAN {a} AFTER", "PREFIXSCAN {a} BEFORE", "PREFIXSCAN {a} BEFORE a BEFORE b", "PREFIXSCAN {a} COUNT 1 COUNT 2"} {
 		client.expectReply(command, "-ERR")
 	}
 	for range 5 {

@@ -20,7 +20,16 @@ var refusedRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 	Help: "Admin requests refused, by reason: credentials, role, host or origin.",
 }, []string{"reason"})
 
-type userContextKey struct{}
+type (
+	userContextKey      struct{}
+	localUserContextKey struct{}
+)
+
+// GetKeyPrefixes returns the keys that the response to the request of ctx may show: none after forwarding.
+func GetKeyPrefixes(ctx context.Context) auth.KeyPrefixes {
+	user, _ := ctx.Value(localUserContextKey{}).(*auth.User)
+	return user.GetPermissions().KeyPrefixes
+}
 
 // GetUserName returns the user of the request that ctx belongs to, also after forwarding.
 func GetUserName(ctx context.Context) string {
@@ -89,7 +98,8 @@ func (s *Server) requireRole(role auth.Role, next http.Handler) http.Handler {
 			writeError(writer, Errorf(ErrForbidden, "user %q lacks the role %q, which %s %s needs", user.Name, role, request.Method, request.URL.Path))
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), userContextKey{}, user.Name)))
+		ctx := context.WithValue(request.Context(), userContextKey{}, user.Name)
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, localUserContextKey{}, user)))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func requireErrorText(t *testing.T, err error, expectedFragment string) {
 func newTestAccount(t testing.TB, name, password string, roles Role) Account {
 	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.MinCost)
 	requireNoError(t, err)
-	return Account{name, roles, string(hash)}
+	return Account{Name: name, Roles: roles, PasswordHash: string(hash)}
 }
 
 func writeTestFile(t *testing.T, text string) string {
@@ -142,7 +143,7 @@ func TestFilesAreReadAsEditorsSaveThem(t *testing.T) {
 	}
 	expected := newTestAccount(t, "alice", testPassword, RoleRead|RoleSnapshot)
 	accounts, err := ReadAccounts(writeTestFile(t, "\xef\xbb\xbf# comment\r\n\r\n alice : Read, SNAPSHOT : "+expected.PasswordHash+" \r\n"))
-	if err != nil || len(accounts) != 1 || accounts[0] != expected {
+	if err != nil || len(accounts) != 1 || !reflect.DeepEqual(accounts[0], expected) {
 		t.Fatalf("accounts = %v, %v; expected %v", accounts, err, expected)
 	}
 }
@@ -227,7 +228,7 @@ func FuzzParseAccounts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		accounts, _ := parseAccounts(text)
 		for _, account := range accounts {
-			if reparsed, err := parseAccount(account.Name + ":" + account.Roles.String() + ":" + account.PasswordHash); reparsed != account {
+			if reparsed, err := parseAccount(account.Name + ":" + account.Roles.String() + ":" + account.PasswordHash); !reflect.DeepEqual(reparsed, account) {
 				t.Fatalf("round trip of %v = %v, %v", account, reparsed, err)
 			}
 		}

@@ -18,25 +18,44 @@ var ErrWrongCredentials = errors.New("wrong user name or password")
 // unknownUserHash makes the refusal of an unknown user take as long as that of a wrong password.
 const unknownUserHash = "$2a$10$AAAAAAAAAAAAAAAAAAAAAOAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 
-// User is an authenticated identity. Its roles follow the users file: a user who is removed, or
-// whose password changes, loses all roles on existing connections.
+// Permissions is what a user may do at one instant.
+type Permissions struct {
+	// roles includes the implied ones.
+	roles       Role
+	KeyPrefixes KeyPrefixes
+}
+
+// noPermissions are those of a nil or removed user.
+var noPermissions = &Permissions{KeyPrefixes: KeyPrefixes{}}
+
+// HasRole reports whether the permissions include role.
+func (p *Permissions) HasRole(role Role) bool { return p.roles&role == role }
+
+// User is an authenticated identity. Its permissions follow the users file: a user who is removed, or
+// whose password changes, loses all of them on existing connections.
 type User struct {
 	Name         string
 	passwordHash string
-	roles        atomic.Uint32
+	permissions  atomic.Pointer[Permissions]
 	// verifiedDigest is the keyed digest of the password that bcrypt accepted.
 	verifiedDigest atomic.Pointer[[]byte]
 }
 
-// HasRole reports whether the user holds role. It is one atomic load. A nil user holds none.
-func (u *User) HasRole(role Role) bool {
-	return u != nil && Role(u.roles.Load())&role == role
+// GetPermissions is one atomic load. Its result must not be modified. A nil user has no role and no key.
+func (u *User) GetPermissions() *Permissions {
+	if u == nil {
+		return noPermissions
+	}
+	return u.permissions.Load()
 }
+
+// HasRole reports whether the user holds role.
+func (u *User) HasRole(role Role) bool { return u.GetPermissions().HasRole(role) }
 
 // Anonymous holds every role. It is the user of a node without a users file.
 var Anonymous = func() *User {
 	user := &User{Name: "anonymous"}
-	user.roles.Store(uint32(RoleAdmin.addImpliedRoles()))
+	user.permissions.Store(Account{Roles: RoleAdmin}.getPermissions())
 	return user
 }()
 
@@ -77,13 +96,13 @@ func (u *Users) Reload() error {
 		if user == nil || user.passwordHash != account.PasswordHash {
 			user = &User{Name: account.Name, passwordHash: account.PasswordHash}
 		}
-		user.roles.Store(uint32(account.Roles.addImpliedRoles()))
+		user.permissions.Store(account.getPermissions())
 		next[account.Name] = user
 	}
 	u.byName.Store(&next)
 	for name, user := range previous {
 		if next[name] != user {
-			user.roles.Store(0)
+			user.permissions.Store(noPermissions)
 		}
 	}
 	return nil
@@ -102,15 +121,18 @@ func (u *Users) revokeAccess(file *malformedFileError) {
 		if len(file.accounts) == 0 || slices.Contains(file.words, name) {
 			continue
 		}
-		var roles Role
+		previous, next := user.GetPermissions(), noPermissions
 		for _, account := range file.accounts {
 			if account.Name == name && account.PasswordHash == user.passwordHash {
-				roles = account.Roles.addImpliedRoles()
+				next = account.getPermissions()
 			}
 		}
-		user.roles.And(uint32(roles))
+		user.permissions.Store(&Permissions{previous.roles & next.roles, previous.KeyPrefixes.Intersect(next.KeyPrefixes)})
 	}
 }
+
+// HasUser reports whether the users file defines name.
+func (u *Users) HasUser(name string) bool { return u != nil && (*u.byName.Load())[name] != nil }
 
 // GetInitialUser returns the user of a new connection: Anonymous if authentication is off, else nil.
 func (u *Users) GetInitialUser() *User {

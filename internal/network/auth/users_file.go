@@ -33,6 +33,11 @@ type Account struct {
 	Name         string
 	Roles        Role
 	PasswordHash string
+	KeyPrefixes  KeyPrefixes
+}
+
+func (a Account) getPermissions() *Permissions {
+	return &Permissions{a.Roles.addImpliedRoles(), a.KeyPrefixes}
 }
 
 // NewAccount validates its arguments and hashes password.
@@ -107,10 +112,13 @@ func parseAccounts(text string) ([]Account, error) {
 	isDefined := map[string]bool{}
 	for index, line := range strings.Split(text, "\n") {
 		line = strings.TrimSpace(line)
-		if line == "" || line[0] == '#' {
+		if line == "" || line[0] == '#' && !strings.HasPrefix(line, keyPrefixesDirective) {
 			continue
 		}
+		prefixes, line, prefixErr := cutKeyPrefixes(line)
 		account, err := parseAccount(line)
+		account.KeyPrefixes = prefixes
+		err = cmp.Or(prefixErr, err, prefixes.Validate(account.Roles))
 		if err != nil {
 			malformed.words = append(malformed.words, wordPattern.FindString(line))
 			if index == strings.Count(text, "\n") {
@@ -176,7 +184,7 @@ func LockAccounts(path string) (io.Closer, error) {
 func WriteAccounts(path string, accounts []Account) error {
 	text := []byte(usersFileHeader)
 	for _, account := range accounts {
-		text = fmt.Appendf(text, "%s:%s:%s\n", account.Name, account.Roles, account.PasswordHash)
+		text = fmt.Appendf(text, "%s%s:%s:%s\n", account.KeyPrefixes.formatDirective(), account.Name, account.Roles, account.PasswordHash)
 	}
 	return writePrivateFile(path, text)
 }

@@ -69,7 +69,9 @@ type call struct {
 	reply []byte
 	// prefixScan, if not nil, replaces the operation of request.
 	prefixScan *kv.PrefixScan
-	summary    requestSummary
+	// statusID, if not nil, is the id of a TXNSTATUS, which replaces the operation of request.
+	statusID []byte
+	summary  requestSummary
 	// firstReply and firstOperation back the lists of request.
 	firstReply     [1]kv.Reply
 	request        kv.Request
@@ -166,7 +168,7 @@ func (c *call) reset() {
 		c.predecessors = c.predecessors[:0]
 	}
 	c.kind, c.isWrite, c.valueCount, c.pendingValueBytes, c.reply = callLocal, false, 0, 0, c.reply[:0]
-	c.summary.command, c.prefixScan, c.keyUses, c.failure = nil, nil, c.keyUses[:0], nil
+	c.summary.command, c.prefixScan, c.statusID, c.keyUses, c.failure = nil, nil, nil, c.keyUses[:0], nil
 	c.pipeline, c.isFinished, c.deferral, c.reservedBytes = nil, false, deferral{}, 0
 }
 

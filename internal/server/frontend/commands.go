@@ -41,6 +41,7 @@ type command struct {
 	// arity counts the name too. A negative arity is a minimum.
 	arity int
 	keys  keyLayout
+	scope keyScope
 	// role is 0 for a command that precedes authentication.
 	role auth.Role
 
@@ -89,10 +90,10 @@ func init() {
 		newKeyCommand("type", 2, oneKey, kv.CodeType, nil),
 		newKeyCommand("ttl", 2, oneKey, kv.CodeTTL, nil),
 		newKeyCommand("pttl", 2, oneKey, kv.CodeTTLMillis, nil),
-		{name: "scan", arity: -2, role: auth.RoleRead, handle: handleScan},
-		{name: "clusterscan", arity: -2, keys: oneKey, role: auth.RoleRead, handle: handleClusterScan},
+		{name: "scan", arity: -2, scope: scopeListing, role: auth.RoleRead, handle: handleScan},
+		{name: "clusterscan", arity: -2, keys: oneKey, scope: scopeListing, role: auth.RoleRead, handle: handleClusterScan},
 		{name: "prefixscan", arity: -2, keys: oneKey, role: auth.RoleRead, handle: handlePrefixScan},
-		{name: "dbsize", arity: 1, role: auth.RoleRead, handle: handleDatabaseSize},
+		{name: "dbsize", arity: 1, scope: scopeListing, role: auth.RoleRead, handle: handleDatabaseSize},
 
 		newKeyCommand("set", -3, oneKey, kv.CodeSet, parseSet),
 		newKeyCommand("setnx", 3, oneKey, kv.CodeSetIfAbsent, parseValue),
@@ -122,7 +123,8 @@ func init() {
 		newKeyCommand("pexpireat", -3, oneKey, kv.CodeExpire, atMillis.parseExpire),
 		newKeyCommand("persist", 2, oneKey, kv.CodePersist, nil),
 
-		{name: "txn", arity: -4, keys: oneKey, role: auth.RoleWrite, handle: handleTransaction},
+		{name: "txn", arity: -4, keys: oneKey, scope: scopeTransaction, role: auth.RoleWrite, handle: handleTransaction},
+		{name: "txnstatus", arity: 2, keys: oneKey, role: auth.RoleRead, handle: handleTransactionStatus},
 		{name: "multi", arity: 1, role: auth.RoleAny, handle: handleMulti},
 		{name: "exec", arity: 1, role: auth.RoleAny, handle: handleExec, inMulti: multiImmediate},
 		{name: "discard", arity: 1, role: auth.RoleAny, handle: handleDiscard, inMulti: multiImmediate},

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -128,23 +127,6 @@ func (c *connection) reject(call *call, err error) *call {
 
 func isHTTPRequest(name []byte) bool {
 	return strings.EqualFold(string(truncate(name)), "post") || strings.EqualFold(string(truncate(name)), "host:")
-}
-
-func (c *connection) authorize(command *command, arguments [][]byte) error {
-	switch {
-	case command.role == 0 || c.user.HasRole(command.role):
-		return nil
-	case command.name == "txn" && isReadOnlyTransaction(arguments) && c.user.HasRole(auth.RoleRead):
-		return nil // A TXN that has a GET can have no write.
-	case !c.user.HasRole(auth.RoleAny):
-		return errNotAuthenticated
-	default:
-		return newReplyError("NOPERM User %s has no permissions to run the '%s' command", c.user.Name, command.name)
-	}
-}
-
-func isReadOnlyTransaction(arguments [][]byte) bool {
-	return bytes.EqualFold(arguments[2], []byte("get"))
 }
 
 func (c *connection) execute(call *call, command *command, arguments [][]byte) (err error) {

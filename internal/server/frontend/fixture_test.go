@@ -168,6 +168,11 @@ func (f *fakeStore) SubmitPrefixScan(_ int, request *kv.Request, _ kv.PrefixScan
 	return 1, 0
 }
 
+func (f *fakeStore) SubmitTransactionStatus(request *kv.Request, _ []byte) {
+	request.Replies = append(request.Replies[:0], kv.FormatTransactionStatus(0))
+	request.Done.Complete()
+}
+
 func (f *fakeStore) schedule(kind callKind, isLogged bool, apply func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -25,6 +25,10 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 	newFormatter := func(format string, values ...any) func() string {
 		return func() string { return fmt.Sprintf(format, values...) }
 	}
+	formatKeyspaceSection := server.formatKeyspaceSection
+	if c.user.GetPermissions().KeyPrefixes != nil {
+		formatKeyspaceSection = newFormatter("") // The estimate covers the keys of all users.
+	}
 	sections := []struct {
 		name   string
 		format func() string
@@ -40,7 +44,7 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 			time.Duration(usage.Stime.Nano()).Seconds(), time.Duration(usage.Utime.Nano()).Seconds())},
 		{"Commandstats", formatCommandSection},
 		{"Cluster", newFormatter("cluster_enabled:1\n")},
-		{"Keyspace", server.formatKeyspaceSection},
+		{"Keyspace", formatKeyspaceSection},
 	}
 	isRequested := func(name string) bool {
 		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return bytes.EqualFold(argument, []byte(name)) })

@@ -219,6 +219,8 @@ func (t *orderTracker) removeFinishedRuns(finishedSequence uint64) {
 func (c *call) collectKeyUses() {
 	switch {
 	case len(c.keyUses) > 0:
+	case c.statusID != nil:
+		c.keyUses = append(c.keyUses, keyUse{hash: maphash.Bytes(transactionIDSeed, c.statusID)})
 	case c.prefixScan != nil || c.runsAlone():
 		c.keyUses = append(c.keyUses, keyUse{hash: untrackedKeysHash})
 	default:

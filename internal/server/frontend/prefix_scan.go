@@ -19,6 +19,9 @@ func parsePrefixScan(arguments [][]byte) (scan *kv.PrefixScan, err error) {
 		case name == "after" && len(options) > 1 && scan.After == nil:
 			scan.After, options = options[1], options[2:]
 			err = checkKey(scan.After)
+		case name == "before" && len(options) > 1 && scan.Before == nil:
+			scan.Before, options = options[1], options[2:]
+			err = checkKey(scan.Before)
 		case name == "count" && len(options) > 1 && scan.Count == 0:
 			scan.Count, err = parseCount(options[1])
 			options = options[2:]

@@ -62,11 +62,18 @@ func (s *Server) HandleRoutes(adminServer *admin.Server, member *cluster.Member)
 func (s *Server) collectHotKeys(ctx context.Context) HotKeys {
 	current := s.Membership.GetTopology()
 	count := min(max(totalListedKeyCount/len(current.Nodes), minListedKeyCount), health.MaxListedLoadCount)
-	if !current.ClusterVersion.Supports(base.FeatureLoadPlacement) {
-		keys, failedNodes := callAllNodes(ctx, s, listHotKeysMethod, count)
-		return HotKeys{mergeClientLoads([]ClientLoad{{Keys: slices.Concat(keys...)}}, health.MaxListedLoadCount), failedNodes}
+	var loads []ClientLoad
+	var failedNodes []base.NodeID
+	if current.ClusterVersion.Supports(base.FeatureLoadPlacement) {
+		loads, failedNodes = callAllNodes(ctx, s, listLoadMethod, count)
+	} else {
+		var keys [][]KeyLoad
+		keys, failedNodes = callAllNodes(ctx, s, listHotKeysMethod, count)
+		loads = []ClientLoad{{Keys: slices.Concat(keys...)}}
 	}
-	loads, failedNodes := callAllNodes(ctx, s, listLoadMethod, count)
+	for index := range loads {
+		loads[index].confine(admin.GetUserName(ctx), admin.GetKeyPrefixes(ctx))
+	}
 	return HotKeys{mergeClientLoads(loads, health.MaxListedLoadCount), failedNodes}
 }
 

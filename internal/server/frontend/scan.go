@@ -38,7 +38,12 @@ func handleDatabaseSize(c *connection, call *call, _ [][]byte) error {
 	if err != nil {
 		return err
 	}
-	count, err := c.server.store.CountKeys(c.ctx, current.Generation)
+	var count int64
+	if c.user.GetPermissions().KeyPrefixes == nil {
+		count, err = c.server.store.CountKeys(c.ctx, current.Generation)
+	} else {
+		count, err = c.countPermittedKeys(current)
+	}
 	call.reply = resp.AppendInteger(call.reply, count)
 	return err
 }
@@ -170,7 +175,7 @@ func (c *connection) scanPage(current *topology.Topology, scan kv.KeyScan, findS
 		return kv.KeyPage{}, err
 	}
 	defer c.addMemory(-reservedBytes)
-	page, err := c.server.scanNode(pageSource, scan)
+	page, err := c.server.scanPermittedKeys(pageSource, scan, c.user.GetPermissions().KeyPrefixes)
 	// The count of visited keys is unknown for a page from another node.
 	visitedCount := max(page.VisitedCount, len(page.Keys))
 	c.server.load.sampleScan(c.arrivalTime, c.getUserName(), scan.Pattern, false, visitedCount)

@@ -77,6 +77,7 @@ type Leadership interface {
 type Store interface {
 	SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int)
 	SubmitPrefixScan(maxReadBytes int, request *kv.Request, scan kv.PrefixScan) (count, readBytes int)
+	SubmitTransactionStatus(request *kv.Request, id []byte)
 	MeasureValues(*kv.Request) int
 	AddWatch(group base.GroupID, keys [][]byte, owner *kv.WatchOwner) (kv.Watch, error)
 	Unwatch([]kv.Watch)
@@ -135,6 +136,7 @@ type Server struct {
 	load                               loadSampler
 	keyEstimate                        keyEstimateCache
 	slowLog                            slowLog
+	auditLimiter                       auditLimiter
 
 	mutex            sync.Mutex
 	connections      map[*connection]struct{}

@@ -120,9 +120,11 @@ func (c *connection) authenticate(name, password string) error {
 	c.submitBatch() // Hashing the password takes tens of milliseconds.
 	user, err := c.server.Security.Users.Authenticate(c.server.ctx, name, password)
 	if errors.Is(err, auth.ErrWrongCredentials) {
+		c.auditFailedLogin(name, "credentials")
 		return errWrongPassword
 	}
 	if errors.Is(err, auth.ErrTooManyLogins) {
+		c.auditFailedLogin(name, err.Error())
 		return replyError("TRYAGAIN " + err.Error())
 	}
 	if err == nil {

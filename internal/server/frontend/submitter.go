@@ -33,6 +33,10 @@ func (s *submitter) add(call *call) {
 		s.beginTransaction(call)
 		return
 	}
+	if call.statusID != nil {
+		s.connection.server.store.SubmitTransactionStatus(&call.request, call.statusID)
+		return
+	}
 	if scan := call.prefixScan; scan != nil {
 		s.flush()
 		s.submitReads(call, func(maxReadBytes int) (count, readBytes int) {

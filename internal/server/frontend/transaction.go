@@ -38,23 +38,25 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	return err
 }
 
+func handleTransactionStatus(c *connection, call *call, arguments [][]byte) (err error) {
+	if call.slot, err = commandsByName["txnstatus"].findSlot(arguments); err != nil {
+		return err
+	}
+	call.byteCount += measureArguments(arguments)
+	call.kind, call.statusID = callOperation, append([]byte{}, arguments[1]...)
+	call.request.Group, err = c.route(call.slot)
+	return err
+}
+
 // parseSteps appends the operations of a TXN to steps.
-func parseSteps(steps []kv.Operation, arguments [][]byte) (_ []kv.Operation, err error) {
-	var buffer nameBuffer
+func parseSteps(steps []kv.Operation, arguments [][]byte) ([]kv.Operation, error) {
 	for len(arguments) > 0 {
 		if len(steps) == kv.MaxStepCount {
 			return nil, newReplyError("ERR TXN exceeds the limit of %d operations", kv.MaxStepCount)
 		}
-		syntax, found := transactionSyntaxes[string(buffer.toLower(arguments[0]))]
-		if !found {
-			return nil, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, PEXPIREAT, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE or GET", truncate(arguments[0]))
-		}
-		argumentCount := 2
-		if syntax.HasValue || syntax.HasInteger {
-			argumentCount = 3
-		}
-		if len(arguments) < argumentCount {
-			return nil, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", syntax.Name)
+		syntax, argumentCount, err := findStepSyntax(arguments)
+		if err != nil {
+			return nil, err
 		}
 		step := kv.Operation{Code: syntax.Code, Flags: syntax.Flags, Key: arguments[1]}
 		switch {
@@ -74,4 +76,21 @@ func parseSteps(steps []kv.Operation, arguments [][]byte) (_ []kv.Operation, err
 		steps, arguments = append(steps, step), arguments[argumentCount:]
 	}
 	return steps, nil
+}
+
+// findStepSyntax describes the TXN operation at the start of arguments. argumentCount includes its name.
+func findStepSyntax(arguments [][]byte) (syntax kv.TransactionSyntax, argumentCount int, err error) {
+	var buffer nameBuffer
+	syntax, found := transactionSyntaxes[string(buffer.toLower(arguments[0]))]
+	if !found {
+		return syntax, 0, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, PEXPIREAT, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE or GET", truncate(arguments[0]))
+	}
+	argumentCount = 2
+	if syntax.HasValue || syntax.HasInteger {
+		argumentCount = 3
+	}
+	if len(arguments) < argumentCount {
+		return syntax, 0, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", syntax.Name)
+	}
+	return syntax, argumentCount, nil
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -15,7 +14,9 @@ type PrefixScan struct {
 	// Prefix contains a complete hash tag.
 	Prefix []byte
 	// After, if not nil, excludes itself and the keys that precede it in the direction of the scan.
-	After     []byte
+	After []byte
+	// Before, if not nil, excludes itself and the keys that follow it in the direction of the scan.
+	Before    []byte
 	IsReverse bool
 	// Count is the largest number of keys to return.
 	Count int64
@@ -29,6 +30,9 @@ func (p PrefixScan) selectRecords() RecordRange {
 		if !p.IsReverse {
 			selection.ResumeKey = append(selection.ResumeKey, 0)
 		}
+	}
+	if p.Before != nil {
+		selection.EndKey = record.AppendKey(nil, slot, record.KindValue, p.Before)
 	}
 	return selection
 }
@@ -70,12 +74,7 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 	default:
 		reply = replyTooLarge
 	}
-	confirmation := &multiraft.Confirmation{Group: request.Group, Term: term}
-	confirmation.Done = multiraft.CompleterFunc(func() {
-		request.Replies, request.Err = append(request.Replies[:0], reply), confirmation.Err
-		request.Done.Complete()
-	})
-	s.host.Confirm(confirmation)
+	s.confirmReply(request, term, reply)
 	return 1, readBytes
 }
 

@@ -29,16 +29,14 @@ type RecordRange struct {
 	TombstoneLimit int
 	// ResumeKey, if not nil, is the lowest record key to visit. With IsReverse, only lower keys are visited.
 	ResumeKey []byte
-	// EndKey, if not nil, is a record key below EndSlot before which the range ends. It excludes NamePrefix.
+	// EndKey, if not nil, is the record key before which the range ends, in the direction of the scan.
 	EndKey []byte
 }
 
 // getBounds returns the record keys [lower, upper) that contain the range.
 func (r RecordRange) getBounds() (lower, upper []byte) {
 	lower, upper = record.AppendKey(nil, r.StartSlot, r.Kind, r.NamePrefix), record.AppendKey(nil, r.EndSlot, 0, nil)
-	if r.EndKey != nil {
-		upper = r.EndKey
-	} else if len(r.NamePrefix) > 0 {
+	if len(r.NamePrefix) > 0 {
 		upper = bytes.Clone(lower)
 		for upper[len(upper)-1] == 0xff { // The byte of the kind ends this loop at the latest.
 			upper = upper[:len(upper)-1]
@@ -51,6 +49,13 @@ func (r RecordRange) getBounds() (lower, upper []byte) {
 		upper = r.ResumeKey
 	case !r.IsReverse && bytes.Compare(r.ResumeKey, lower) > 0:
 		lower = r.ResumeKey
+	}
+	switch {
+	case r.EndKey == nil:
+	case r.IsReverse && bytes.Compare(r.EndKey, lower) >= 0:
+		lower = append(bytes.Clone(r.EndKey), 0)
+	case !r.IsReverse && bytes.Compare(r.EndKey, upper) < 0:
+		upper = r.EndKey
 	}
 	return lower, upper
 }

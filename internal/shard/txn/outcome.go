@@ -52,6 +52,7 @@ func (c *coordinator) finishAnnouncement(job *Transaction) {
 		}
 	}
 	c.answer(job, kv.ReplyOK, nil)
+	c.sendDeferredAnswers(job)
 	c.proposeFinalization(job)
 }
 

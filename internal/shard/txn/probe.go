@@ -94,11 +94,11 @@ func (p *prober) sendProbe(number uint64, isBroadcast bool) {
 // handleAnswer handles the answer to any inquiry.
 func (p *prober) handleAnswer(received *message) {
 	delete(p.stalled, intentKey{received.group, received.key})
-	isCommitted := received.flags&flagCommitted != 0
-	if isCommitted || received.flags&flagAborted != 0 {
+	isCommitted, hasIntent := received.flags&flagCommitted != 0, !received.inquiry.isStatusProbe()
+	if hasIntent && received.flags&(flagCommitted|flagAborted) != 0 {
 		p.participant.storeOutcome(received.group, received.key, received.id, isCommitted)
 	}
-	if received.flags&flagFinal != 0 && p.GetLeader(received.group) == p.node {
+	if hasIntent && received.flags&flagFinal != 0 && p.GetLeader(received.group) == p.node {
 		p.participant.releaseVote(received.group, received.key, 0)
 	}
 	running, index := p.probes[received.inquiry.probeNumber], received.inquiry.probeIndex
@@ -106,7 +106,7 @@ func (p *prober) handleAnswer(received *message) {
 		return
 	}
 	// A deposed leader stores the outcome too, or its read would start again for ever.
-	if replica := p.GetReplica(running.group); replica != nil && isCommitted {
+	if replica := p.GetReplica(running.group); replica != nil && hasIntent && isCommitted {
 		replica.StoreOutcome(received.key, true)
 	}
 	running.isAnswered[index], running.hasCommit = true, running.hasCommit || isCommitted

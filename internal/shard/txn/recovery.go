@@ -122,6 +122,10 @@ func (c *coordinator) answerInquiry(home base.GroupID, received *message) (undec
 		reply.flags |= flagFinal
 	case (job.hasAllGrants() || slices.ContainsFunc(job.parts, func(voted part) bool { return voted.isAcknowledged })) && isStaged:
 		reply.flags = flagCommitted
+		if reply.inquiry.isStatusProbe() && job.phase != phaseFinalizing {
+			job.deferAnswer(reply)
+			return nil
+		}
 	case job.phase == phaseVoting && job.countParts(partRefused, partRefused) == 0:
 		return job
 	}

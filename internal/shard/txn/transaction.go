@@ -67,9 +67,11 @@ type Transaction struct {
 	startTime                      time.Duration
 	attemptCount, waitTimeoutCount int32
 	// resends wait for the attempt of this transaction, which is their idOwner.
-	resends     []*Transaction
-	idOwner     *Transaction
-	arrivalTime time.Duration
+	resends []*Transaction
+	// deferredAnswers are sent when all shards have acknowledged the commit.
+	deferredAnswers []message
+	idOwner         *Transaction
+	arrivalTime     time.Duration
 	attempt
 	order
 	incrementOrder

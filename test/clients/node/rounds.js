@@ -25,6 +25,9 @@ async function runRound(client, value) {
   if (!(await client.send("MULTI").catch((error) => error.message)).includes("another connection")) return "wrong reply to MULTI";
   await client.send("SET", key, value);
   const replies = [refusal, isRejected, await client.send("GET", key), ...(await runPipeline(client, key, value))].join(" ");
+  const page = await client.send("PREFIXSCAN", `{${key}}:`, "BEFORE", `{${key}}:b`);
+  const history = JSON.stringify([await client.send("TXNSTATUS", `pay:${value}`), await client.send("TXNSTATUS", `unsent:{pay:${value}}`), page]);
+  if (history !== JSON.stringify(["COMMITTED", null, [`{${key}}:a`, value]])) return `wrong reply ${history}`;
   return replies === `GUARDFAILED true ${value} OK OK ${value}` ? "ok" : `wrong reply ${replies}`;
 }
 

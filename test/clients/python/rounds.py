@@ -16,6 +16,14 @@ def run_round(client, value):
     client.set(key, value)
     pipeline = client.pipeline().set(f"{key}:a", value).set(f"{key}:b", value, ex=3600).get(f"{key}:a")
     replies = [refusal, client.get(key), *pipeline.execute()]
+    client.mset({f"{{{key}}}:a": value, f"{{{key}}}:b": value})
+    history = [
+        client.execute_command("TXNSTATUS", f"pay:{value}"),
+        client.execute_command("TXNSTATUS", f"unsent:{{pay:{value}}}"),
+        client.execute_command("PREFIXSCAN", f"{{{key}}}:", "BEFORE", f"{{{key}}}:b"),
+    ]
+    if history != ["COMMITTED", None, [f"{{{key}}}:a", value]]:
+        return f"wrong reply {history!r}"
     return "ok" if replies == ["GUARDFAILED", value, True, True, value] else f"wrong reply {replies!r}"
 
 

@@ -69,7 +69,7 @@ func (t *memtable) yieldLatestVersions(yield func(uint64, entry) bool) {
 		return
 	}
 	for _, slot := range t.slots {
-		if slot != 0 && !yield(slot>>addressBits, t.chunks.getEntry(address(slot&addressMask))) {
+		if slot != 0 && !yield(slot>>addressBits, t.chunks.getEntry(getSlotAddress(slot))) {
 			return
 		}
 	}

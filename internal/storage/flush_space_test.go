@@ -65,6 +65,8 @@ func TestValueDeletedAfterAFailedFlushIsNotFlushed(t *testing.T) {
 	}
 	requireNoError(t, writeRange(group, 2, 3, []byte("new")))
 	requireNoError(t, group.View(func(earlier Reader) error {
+		// These reads set slotReadBit in the frozen and in the active memtable.
+		requireNoError(t, checkValues(earlier, largeValue, []byte("old"), []byte("new")))
 		deleteFirstKey(t, group, 9)
 		return errors.Join(engine.Flush(), checkValues(earlier, largeValue, []byte("old"), []byte("new")))
 	}))

@@ -40,6 +40,7 @@ Twelve nodes in network namespaces, each capped at 1,300 packets a second, carry
 
 **That is a regression in throughput.** Clients' requests alone keep the queue full, so each packet that the windows give up goes to them. The likely
 fix is a small receive window for flooding connections, which would make their kernels coalesce requests. It is untried.
+A node that may learn a base delay of 200 ms (0361c0d) served 920 to 1,170, but a snapshot took 15.2 s, so e4815ea removes that.
 
 ## What failed
 

@@ -73,6 +73,7 @@ Misses:
 
 - The S3 run exceeds 10 s. Increments are read piece by piece; reading whole packs is the next step.
 - 400 idle processes with 12,000 shards on 32 cores took 19.5 s: 7.4 s to stage, 1.5 s fenced, and 8.7 s to start the new groups. A second restore directly after it
-  exceeded 25 s. The start is not profiled. The erasure of the old replicas runs beside it.
+  exceeded 25 s. The start is not profiled. The erasure of the old replicas runs beside it. Delaying that by 4 s started 50 nodes in 1.1 to 1.4 s
+  instead of 1.5 to 1.7 s, in one run. It is not kept, because it was not tried with 400.
 - On 0.3 GB, where checkpoints are most frequent, the write p99 was 24, 69 and 32 ms with them, and 20, 21 and 31 ms without. They cost 1 to 3.5% of CPU.
 - A node of 30 GB and a dense node are not measured.

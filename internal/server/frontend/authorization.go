@@ -23,6 +23,8 @@ const (
 // countPageSize is the number of keys that one step of countPermittedKeys examines.
 const countPageSize = 1000
 
+const errReadOnly = replyError("READONLY This server has a snapshot, which cannot be changed")
+
 // authorize returns the error reply unless the connection's user may run command with arguments.
 func (c *connection) authorize(command *command, arguments [][]byte) error {
 	permissions, role := c.user.GetPermissions(), command.role
@@ -30,6 +32,8 @@ func (c *connection) authorize(command *command, arguments [][]byte) error {
 		role = auth.RoleRead
 	}
 	switch {
+	case role == auth.RoleWrite && c.server.IsReadOnly && permissions.HasRole(role):
+		return errReadOnly
 	case permissions.HasRole(role):
 	case !permissions.HasRole(auth.RoleAny):
 		c.auditRefusal(c.getUserName(), "unauthenticated", "command", command.name)

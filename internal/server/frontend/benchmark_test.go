@@ -29,6 +29,14 @@ func (immediateStore) Begin(request *txn.Request) *txn.Transaction {
 }
 
 func BenchmarkCommand(b *testing.B) {
+	benchmarkCommands(b)
+}
+
+func BenchmarkCommandOfConfinedUser(b *testing.B) {
+	benchmarkCommands(b, "pay:", "journal:", "merchant", "account:")
+}
+
+func benchmarkCommands(b *testing.B, keyPrefixes ...string) {
 	value := strings.Repeat("x", 100)
 	for _, format := range []string{
 		"SET account:%d " + value,
@@ -37,13 +45,14 @@ func BenchmarkCommand(b *testing.B) {
 	} {
 		for _, depth := range []int{1, 256} {
 			b.Run(fmt.Sprint(format[:3], "/depth=", depth), func(b *testing.B) {
-				f := newSingleNodeFixture(b, Limits{})
+				f := newConfinedFixture(b, keyPrefixes...)
 				f.server.store, f.server.transactions = immediateStore{}, immediateStore{}
 				var request []byte
 				for index := range depth {
 					request = resp.AppendCommand(request, strings.Fields(fmt.Sprintf(format, index))...)
 				}
 				client, replies := f.connectTCP(), make([]byte, depth*len("+OK\r\n"))
+				client.send("AUTH password").expect("+OK")
 				b.ReportAllocs()
 				b.ResetTimer()
 				for count := 0; count < b.N; count += depth {

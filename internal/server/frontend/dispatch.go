@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -133,7 +134,8 @@ func (c *connection) execute(call *call, command *command, arguments [][]byte) (
 	if command.handle != nil {
 		return command.handle(c, call, arguments)
 	}
-	if call.slot, err = command.findSlot(arguments); err != nil {
+	call.slot, err = command.findSlot(arguments)
+	if err != nil && (!c.server.IsReadOnly || !errors.Is(err, errCrossSlot)) {
 		return err
 	}
 	if err := call.addOperation(command, arguments); err != nil {

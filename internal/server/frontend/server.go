@@ -108,6 +108,8 @@ type Config struct {
 	Memory *memory.Account
 	Info   InfoSource
 	Logger *slog.Logger
+	// IsReadOnly refuses all writes. It needs a topology of one shard, so a command may have keys of any slots.
+	IsReadOnly bool
 }
 
 // Server accepts and serves client connections.

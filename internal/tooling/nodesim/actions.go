@@ -51,6 +51,7 @@ var actions = []action{
 	{"settings", kindCommand, changeSettings},
 	{"move-shard", kindCommand, moveShard},
 	{"hot-spot", kindCommand, createHotSpot},
+	{"transaction-status", kindCommand, checkTransactionStatus},
 	{"drain", kindCommand, drainNode},
 	{"replace-node", kindCommand, replaceNode},
 	{"pause-writes", kindCommand, pauseWrites},

@@ -32,7 +32,7 @@ Each figure is one run. The peak of one binary varied from 16,000 to 37,000 tran
 
 Twelve nodes in network namespaces, each capped at 1,300 packets a second, carry about 1,400 payments a second. They were offered 3,600, with backoff:
 
-| | Before | After |
+| | Before | With a base delay of at most 50 ms |
 |---|---|---|
 | Served/s | 930 to 1,270 | 550 to 590 |
 | Packets/s from clients | 370 to 470 | 610 to 630 |
@@ -40,7 +40,8 @@ Twelve nodes in network namespaces, each capped at 1,300 packets a second, carry
 
 **That is a regression in throughput.** Clients' requests alone keep the queue full, so each packet that the windows give up goes to them. The likely
 fix is a small receive window for flooding connections, which would make their kernels coalesce requests. It is untried.
-A node that may learn a base delay of 200 ms (0361c0d) served 920 to 1,170, but a snapshot took 15.2 s, so e4815ea removes that.
+A node that may learn a base delay of 200 ms (0361c0d) served 920 to 1,170, but a snapshot took 15.2 s. Neither meets both goals. The second is in, because it is about as good as the old code
+in throughput and better in snapshots, while the first (e4815ea) fails two fifths of the payments that the old code served.
 
 ## What failed
 

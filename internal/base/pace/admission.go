@@ -195,7 +195,7 @@ func (a *AdmissionController) getBounds(now time.Duration, w *window) bounds {
 	case lacksPackets && w.isRemote:
 		return bounds{minNetworkLimit / nodeCount, maxNetworkBaseDelay}
 	case lacksPackets:
-		return bounds{minNetworkLimit, maxNetworkBaseDelay}
+		return bounds{minNetworkLimit, maxRemoteBaseDelay}
 	case w.isRemote:
 		return bounds{min(max(minClusterLimit/nodeCount, 2*TransferCost), minNodeLimit), maxRemoteBaseDelay}
 	default:

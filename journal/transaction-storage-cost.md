@@ -23,8 +23,16 @@ and the benchmark's figures can be compared. Each figure is one run.
 | The lock keeps its counter, the home keeps its staged records, and pooled intents keep their holders | Apply per replica: 12.4; 11.5 µs, then 9.9; 10.2. Allocations of the servers: 31, then 27. |
 | A `SET` with a `PEXPIRE` reads nothing | Not measured by itself |
 
-The second change about pays for the first. **All three goals are missed, and apply is still about 40% of the CPU time.** Its profile is flat: the
+In a profile, the second change about pays for the first. **All three goals are missed, and apply is still about 40% of the CPU time.** Its profile is flat: the
 largest item, 6%, is prefetches that wait for memory. Most remaining allocations are Raft's, for each entry. Stored bytes did not change.
+
+**Whole clusters do not confirm that.** One commit, with and without pages and compression, ran in turn for 4 s each. Five of six pairs were
+worse with them. That may be noise, or the compression, which can run under the multiraft core's mutex. It needs a run on a quiet machine.
+
+| µs per transfer at the peak | Without | With |
+|---|---|---|
+| Four-shard ledger | 86; 94; 85 | 108; 78; 95 |
+| Payments, hot account near zero | 121; 137; 114 | 142; 173; 123 |
 
 A page never changes, because rewriting it would touch as much memory as rewriting each vote. Votes of over 1 KiB keep their own record,
 so that a large value does not outlast its intent. The rolling upgrade needs that path anyway.

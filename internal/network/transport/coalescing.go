@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,8 @@ const (
 	congestedWriteInterval = 10 * time.Millisecond
 	// maxHeldBytes is the most that a link holds back. More would share no packets.
 	maxHeldBytes = 16 << 10
+	// queuePollInterval bounds the delay of a ping or a large message behind queued ones that are held back.
+	queuePollInterval = 2 * time.Millisecond
 	// From packetBoundPeerCount peers on, nearly every transaction message takes a packet and draws a TCP acknowledgement.
 	packetBoundPeerCount = 64
 )
@@ -77,7 +80,8 @@ func (l *link) tryHold(f frame) bool {
 		return false
 	}
 	now := time.Now()
-	if f.kind != frameMessage || len(l.current.plaintext)+len(f.payload) > maxHeldBytes || now.Sub(l.writeTime) >= interval {
+	isWriteDue := !l.isHolding && now.Sub(l.writeTime) >= interval // A late timer would write again at once.
+	if f.kind != frameMessage || len(l.current.plaintext)+len(f.payload) > maxHeldBytes || isWriteDue {
 		l.writeTime = now
 		return false
 	}
@@ -87,6 +91,21 @@ func (l *link) tryHold(f frame) bool {
 		l.transport.coalescer.addLink(l, interval-now.Sub(l.writeTime))
 	}
 	return true
+}
+
+// reserveQueueWrite returns 0 if drainQueue may write now, and otherwise the time until it must ask again. It needs l.mu.
+func (l *link) reserveQueueWrite() time.Duration {
+	interval := l.transport.getWriteInterval(l.lane)
+	if interval == 0 || l.isLocal || len(l.queue) == 0 {
+		return 0
+	}
+	now := time.Now()
+	isUrgent := l.queuedBytes-len(l.queue)*queueEntryBytes > maxHeldBytes || slices.ContainsFunc(l.queue, func(f frame) bool { return f.kind != frameMessage })
+	if elapsed := now.Sub(l.writeTime); elapsed < interval && !isUrgent {
+		return min(interval-elapsed, queuePollInterval)
+	}
+	l.writeTime = now
+	return 0
 }
 
 func (c *writeCoalescer) addLink(l *link, delay time.Duration) {

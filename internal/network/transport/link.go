@@ -157,6 +157,11 @@ func (l *link) drainQueue() {
 			l.switchConnection(connection, successor)
 			continue
 		}
+		if delay := l.reserveQueueWrite(); delay > 0 {
+			l.mu.Unlock()
+			time.Sleep(delay)
+			continue
+		}
 		batch, l.queue, l.queuedBytes = l.queue, batch[:0], 0
 		l.mu.Unlock()
 		if l.isLocal {

@@ -14,6 +14,8 @@ import (
 type resourceModel struct {
 	baseDelay time.Duration
 	capacity  int
+	// isBatching adds the service time of all queued writes to baseDelay, so that the rate only approaches capacity.
+	isBatching bool
 	// Its writes use shardCount shards after firstShard, which peer leads.
 	firstShard, shardCount int
 	peer                   base.NodeID
@@ -26,11 +28,11 @@ type modelWrite struct {
 	arrivalTime, startTime time.Time
 }
 
-// loadModel is an open loop of rate transfers in each millisecond.
+// loadModel is an open loop of rate transfers in each millisecond, or a closed loop of concurrency transfers.
 type loadModel struct {
-	rate      int
-	sockets   []chan time.Time
-	sentCount int
+	rate, concurrency, cost int
+	sockets                 []chan time.Time
+	sentCount, pendingCount int
 	// refusedCount, maxRefusalDelay and delays cover the last call of nodeModel.runFor.
 	refusedCount    int
 	maxRefusalDelay time.Duration
@@ -59,7 +61,7 @@ func runNodeModel(t *testing.T, test func(*testing.T, *nodeModel)) {
 
 func (n *nodeModel) stop() {
 	for _, load := range n.loads {
-		load.rate = 0
+		load.rate, load.concurrency = 0, 0
 		for _, socket := range load.sockets {
 			close(socket)
 		}
@@ -71,7 +73,7 @@ func (n *nodeModel) stop() {
 }
 
 func (n *nodeModel) addLoad(resource *resourceModel, userName string, connectionCount int) *loadModel {
-	load := &loadModel{}
+	load := &loadModel{cost: TransferCost}
 	if !slices.Contains(n.resources, resource) {
 		n.resources = append(n.resources, resource)
 	}
@@ -90,12 +92,12 @@ func (n *nodeModel) readSocket(socket chan time.Time, client *Client, resource *
 	requestCount := 0
 	for arrivalTime := range socket {
 		requestCount++
-		next, write := &modelWrite{load: load, arrivalTime: arrivalTime}, Write{Cost: TransferCost, NodeCount: 3}
+		next, write := &modelWrite{load: load, arrivalTime: arrivalTime}, Write{Cost: load.cost, NodeCount: 3}
 		write.AddShard(base.ShardID(resource.firstShard+1+requestCount%resource.shardCount), resource.peer)
 		var err error
 		if !client.TryAdmit(&next.permit, &write) {
 			client.ReleaseCredit()
-			err = client.Admit(&next.permit, &write, arrivalTime, len(socket)*TransferCost)
+			err = client.Admit(&next.permit, &write, arrivalTime, len(socket)*write.Cost)
 		}
 		if len(socket) == 0 {
 			client.ReleaseCredit()
@@ -104,6 +106,7 @@ func (n *nodeModel) readSocket(socket chan time.Time, client *Client, resource *
 		if err == nil {
 			next.startTime, resource.queue = time.Now(), append(resource.queue, next)
 		} else {
+			load.pendingCount--
 			load.refusedCount, load.maxRefusalDelay = load.refusedCount+1, max(load.maxRefusalDelay, time.Since(arrivalTime))
 		}
 		n.mutex.Unlock()
@@ -118,7 +121,8 @@ func (n *nodeModel) runFor(duration time.Duration) {
 	}
 	for range duration.Milliseconds() {
 		for _, load := range n.loads {
-			for range load.rate {
+			for range max(load.rate, load.concurrency-load.pendingCount) {
+				load.pendingCount++
 				load.sentCount++
 				load.sockets[load.sentCount%len(load.sockets)] <- time.Now()
 			}
@@ -134,9 +138,14 @@ func (n *nodeModel) runFor(duration time.Duration) {
 }
 
 func (r *resourceModel) finishWrites() {
-	for count := 0; count < r.capacity && len(r.queue) > 0 && time.Since(r.queue[0].startTime) >= r.baseDelay; count++ {
+	minDelay := r.baseDelay
+	if r.isBatching {
+		minDelay += time.Duration(len(r.queue)/r.capacity) * time.Millisecond
+	}
+	for count := 0; count < r.capacity && len(r.queue) > 0 && time.Since(r.queue[0].startTime) >= minDelay; count++ {
 		finished := r.queue[0]
 		finished.permit.Finish(true)
+		finished.load.pendingCount--
 		finished.load.delays, r.queue = append(finished.load.delays, time.Since(finished.arrivalTime)), r.queue[1:]
 	}
 }

@@ -83,6 +83,7 @@ func (c *checkpointScheduler) runStep() error {
 		return err
 	}
 	defer s.applyRetention(policy.Window)
+	isRestored := c.generation != 0 && policy.Generation != c.generation
 	if policy.Generation != c.generation {
 		*c = checkpointScheduler{store: s, generation: policy.Generation, lastTime: time.Now()}
 	}
@@ -90,6 +91,9 @@ func (c *checkpointScheduler) runStep() error {
 	case policy.Window == 0 || !s.hasSpaceForNewCheckpoint():
 		c.flushTime, c.isFlushing = time.Time{}, false
 		return nil
+	case isRestored && c.measureBacklog().groupCount > 0:
+		// The staged state precedes every cut of the generation. It needs no flush, and so no delay.
+		return s.createCheckpoint(*policy)
 	case c.isFlushing && !s.engine.flusher.isSweepRequested.Load():
 		c.flushTime, c.isFlushing, c.lastTime = time.Time{}, false, time.Now()
 		return s.createCheckpoint(*policy)

@@ -213,3 +213,15 @@ func TestCheckpointIsDueByTheSizeOfTheChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredGenerationGetsACheckpointWithoutDelay(t *testing.T) {
+	t.Parallel()
+	engine := mustOpenEngine(t, t.TempDir(), Options{})
+	requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, base.NewGroupID(1, 1)), 0, 1000, []byte("old")), installRecord(engine, base.NewGroupID(2, 1))))
+	for _, policy := range []CheckpointPolicy{{Window: time.Hour, Generation: 1}, {Window: 10000 * time.Hour, Generation: 2, MaxDelay: 1000 * time.Hour}} {
+		engine.SetCheckpointPolicy(policy)
+		testkit.WaitUntil(t, fmt.Sprintf("generation %d has a checkpoint", policy.Generation), func() bool {
+			return slices.ContainsFunc(engine.ListCheckpoints(), func(checkpoint *Checkpoint) bool { return checkpoint.Generation == policy.Generation })
+		})
+	}
+}

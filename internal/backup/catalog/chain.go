@@ -40,7 +40,7 @@ type Chain struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Term is that of the entry at Catalog.DecidedIndexes, or 0 if it is unknown.
 	Term uint64 `json:"term,omitempty"`
-	// InheritsBase is set while Header.Parent takes the place of the base. The sizes are then unknown.
+	// InheritsBase is set while Header.Parent takes the place of the base. The sizes then start as those of the replaced chain.
 	InheritsBase bool `json:"inherits_base,omitempty"`
 	// MergeIndex is where the next merge starts. Replicas retain the changes after it.
 	MergeIndex uint64 `json:"merge_index,omitempty"`
@@ -87,6 +87,9 @@ func (c *Chain) addMerge(result *export.Result, mergeIndex uint64, now time.Time
 	if result.LiveRecordCount > 0 {
 		c.LiveBytes, c.RecordBytes = result.LiveBytes, result.LiveBytes/result.LiveRecordCount
 	}
+	if c.InheritsBase { // The parent can be larger than the replaced chain.
+		c.Bytes = max(c.Bytes, result.LiveBytes)
+	}
 	c.ChangedCount += totals.recordCount
 	if result.AfterIndex == 0 || result.LiveRecordCount > 0 {
 		c.SizeDeviation, c.MeasureTime, c.ChangedCount = result.SizeDeviation, now.Unix(), 0
@@ -110,7 +113,7 @@ func (c *Chain) getMaxBaseAge() time.Duration {
 
 func (c *Chain) mayBeTooLarge(shard base.ShardID, unmerged pieceTotals) bool {
 	ratio := minChainRatio + c.computeJitter(shard)*(maxChainRatio-minChainRatio)
-	return !c.InheritsBase && float64(c.Bytes+unmerged.bytes) > ratio*float64(c.estimateLiveBytes(unmerged))
+	return float64(c.Bytes+unmerged.bytes) > ratio*float64(c.estimateLiveBytes(unmerged))
 }
 
 // mayHaveLostLargeRecords is mayBeTooLarge if the changed records were the largest ones. Any k records exceed
@@ -159,9 +162,10 @@ func (s *chainSet) planMerge(index int) (planned export.Range, urgency float64) 
 
 // startGeneration gives each shard of the cluster an empty chain.
 func (s *chainSet) startGeneration() {
+	replacedChains := s.catalog.Chains
 	s.catalog.Generation, s.shards, s.deferredCount = s.cluster.Generation, make([]shardState, s.cluster.ShardCount), 0
 	s.catalog.Chains, s.catalog.DecidedIndexes = make([]Chain, s.cluster.ShardCount), make([]uint64, s.cluster.ShardCount)
-	s.adoptStagedGeneration()
+	s.adoptStagedGeneration(replacedChains)
 	s.markChanged()
 }
 
@@ -196,7 +200,8 @@ func (s *chainSet) listAfterIndexes(extension *chainExtension) []uint64 {
 	indexes := slices.Clone(s.catalog.DecidedIndexes)
 	for index := range indexes {
 		chain, shard := &s.catalog.Chains[index], &s.shards[index]
-		if !shard.isMerging && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes && chain.mayBeTooLarge(base.ShardID(index+1), shard.unmerged) {
+		isShort := !chain.InheritsBase && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes
+		if !shard.isMerging && isShort && chain.mayBeTooLarge(base.ShardID(index+1), shard.unmerged) {
 			indexes[index] = 0
 		}
 		if !shard.isMerging && s.isBaseOverdue(chain) {

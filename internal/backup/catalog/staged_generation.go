@@ -138,7 +138,7 @@ func (s *chainSet) canInheritFrom(parent *repository.Manifest) bool {
 }
 
 // adoptStagedGeneration starts the empty chains of a new generation from what its restore has prepared.
-func (s *chainSet) adoptStagedGeneration() {
+func (s *chainSet) adoptStagedGeneration(replacedChains []Chain) {
 	c := &s.catalog
 	switch {
 	case c.Staged.Generation > c.Generation:
@@ -146,8 +146,12 @@ func (s *chainSet) adoptStagedGeneration() {
 	case c.Staged.Generation < c.Generation:
 	case s.canInheritFrom(c.Staged.Parent):
 		c.Parent, c.Staged.Parent = c.Staged.Parent, nil
-		for index := range c.Chains {
-			c.Chains[index] = Chain{InheritsBase: true, MergeIndex: repository.StagedIndex, MergeTime: s.now.Wall.Unix(), BaseTime: s.now.Wall.Unix()}
+		copy(c.Chains, replacedChains)
+		for index, replaced := range c.Chains {
+			c.Chains[index] = Chain{
+				InheritsBase: true, MergeIndex: repository.StagedIndex, MergeTime: s.now.Wall.Unix(), BaseTime: s.now.Wall.Unix(),
+				Bytes: replaced.Bytes, LiveBytes: replaced.LiveBytes, RecordBytes: replaced.RecordBytes,
+			}
 			c.DecidedIndexes[index] = repository.StagedIndex
 		}
 	default:

@@ -102,3 +102,20 @@ func TestRestoreWaitsForNoPlaintextOrFailingUpload(t *testing.T) {
 		}
 	}
 }
+
+func TestInheritingChainGetsABaseBeforeItReachesTwiceTheShard(t *testing.T) {
+	for _, replacedBytes := range []float64{1000, overwrites.initialBytes} {
+		c := newDefaultCluster(t, workloadModel{initialBytes: replacedBytes})
+		c.updateSettings(func(settings *Settings) { settings.RecoveryInterval = Duration(time.Minute) })
+		c.runFor(10 * time.Second)
+		id := c.takeSnapshot()
+		c.workload = overwrites
+		c.restoreInPlace(id)
+		if c.runFor(time.Hour); c.getNewestParent() == nil {
+			t.Errorf("replaced bytes = %v: no parent after overwrites of 36%% of each shard, expected one", replacedBytes)
+		}
+		if c.runFor(2 * time.Hour); c.getNewestParent() != nil {
+			t.Errorf("replaced bytes = %v: a parent after overwrites of 108%% of each shard, expected none", replacedBytes)
+		}
+	}
+}

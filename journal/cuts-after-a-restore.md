@@ -10,7 +10,7 @@ A restore started every chain anew, so no recovery point existed until all data 
 | A parent in another cluster's series | Release 0.2.1 would ignore the hold, and a discarded drill cluster would pin production data. Not built. |
 | **Upload the bases during staging** (chosen otherwise) | Works for any repository and shard count. The restore waits for the uploads. |
 
-Each shard gets its own base after 12 to 24 hours. An earlier one would compete with the incident's load, and with restores from checkpoints.
+Each shard gets its own base after 12 to 24 hours. An earlier one would compete with the incident's load, and with restores from checkpoints. The size limit of every chain still applies, starting from the replaced chain's sizes: without it, a minute of overwrites made a full restore read 87 MB instead of 8 MB.
 
 ## Collection
 

@@ -68,3 +68,16 @@ CPU starvation, and did not confirm it.
 
 After 100 attempts that failed in five different phases, no pin was open and the repository had exactly its
 earlier files (`-run LeakNothing -failed-attempts 100`).
+
+## Slow marks in 0.3
+
+After three aborts in a row that name the same member, it is marked slow: its leaderships move to other nodes, so it is no
+longer a member. After any five delays in a row, the coordinator also pings all nodes for some seconds, and marks those that always take 20 ms more than twice the median.
+
+| Cause of the mark | It ends |
+|---|---|
+| `repository`, `storage` | After 10 minutes. |
+| A delay | Once the node answers pings in time, after 10 s at the earliest and 10 minutes at the latest. The 10 s triple each time that a node with timely pings is soon named again. |
+
+The oldest mark ends at once if more than a third of the nodes would be marked, or a shard would have no unmarked replica that can lead.
+In an [overload](../docs/storage.md#overload), a member whose followers are saturated is marked only if it always answers late, or alone causes nine aborts in a minute.

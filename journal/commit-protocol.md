@@ -115,3 +115,25 @@ runs on 100 servers showed latency rising steeply with packets. That threshold i
 
 An attempt cannot be aborted without a refusal, so a participant without a majority keeps its other keys locked. 0.1 could abort alone.
 Only attempts already in flight are affected: later ones are refused, or stage their record last.
+
+## Schedules and reads in 0.3
+
+An attempt is committed if and only if its staged record and every grant are applied. That holds for every order of the votes:
+
+| Schedule | Used | Order |
+|---|---|---|
+| `parallel` | By default | All at once, in one round of replication |
+| `linear` | For up to three shards, in clusters of 16 or more nodes | The last shard writes without an intent, after the others have voted. That takes two rounds, and about half the messages. |
+| `contended_last` | When transactions have recently waited for one of the keys | That key's shard votes last and writes without an intent, so its guards are decided on arrival. |
+| `ascending` | After repeated waits | One shard at a time, which rules out deadlock |
+| `stage_last` | When a shard has left requests unanswered, and no key of another shard is contended | The record is staged after all grants, so the attempt can still be given up. |
+
+A shard learns of a commit late, so a plain read asks the other shards for the outcome where it could otherwise be wrong:
+
+| Situation | Why |
+|---|---|
+| The shard has changed its leader since the transaction locked the key | The former leader may have acknowledged it. |
+| A barrier has held since then | A cut may have it. |
+| Another transaction has committed on the key since then, or the read covers several keys, as `MGET` and `PREFIXSCAN` do | A write that the read shows may depend on it. |
+
+`SCAN`, `CLUSTERSCAN` and `DBSIZE` ask only in the first case. No barrier delays the answer, and followers give it for a frozen leader.

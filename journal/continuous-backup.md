@@ -85,3 +85,16 @@ In a soak of 55 minutes at 500 SETs/s on 220 MB, a snapshot took 0.2 to 1.0 s th
 - "An attempt without a piece means that nothing changed" hid the deletion of a shard's last key for up to a minute. The guess was
   that a shard always keeps its header, but plain SETs never write one. The restore of an empty snapshot, and writes that only a cut
   during a canceled restore had uploaded, were the same mistake. The catalog now records when its newest point is outdated.
+
+## Checks of a chain in 0.3
+
+Before a snapshot is decided, the coordinator checks that its objects exist, and the nodes read its pieces, including those of earlier
+cuts. A shard with a damaged piece gets a full copy, and the attempt is repeated. The check lasts a few seconds, which by default
+covers 200 MB for each node of a large cluster and 3 GB in a small one. It ends early if the repository is overloaded, and the next check continues there.
+
+Before a recovery point is decided, the coordinator checks that its new objects exist with their sizes. It checks those of earlier cuts at a limited rate, so not for every point.
+
+A shard whose records differ greatly in size is measured after changes, at up to 1 MiB/s on average, so the deletion of a few large values is noticed.
+
+A cut continues a chain only if the leader's log shows the entry, by index and term, at which the chain ends. Otherwise, as after a
+rollback, the shard gets a new base.

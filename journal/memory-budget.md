@@ -64,3 +64,19 @@ A small budget now buys smaller caches. In one run each, writes/s with 200-byte 
 
 The budget does not hold for a node that is saturated with values of megabytes, nor at 128 MiB. Bounding the concurrency of flushes and compactions by the
 size of their blocks, and charging a request for each of its copies, are the next steps.
+
+## The shares in 0.3
+
+| Share of `--memory` | Use |
+|---|---|
+| A quarter to a half | The engine: half of it for unflushed writes, and the rest for cached rows, blocks and Bloom filters |
+| 1/8 | Requests and replies of clients |
+| 1/8 | Replication: proposals, log entries and their index |
+| 1/16 | Writes that are being applied |
+| 1/16 | Intents of pending transactions. While it is full, a shard with more than an equal share answers new transactions with `TRYAGAIN`. |
+| 1/16 | Buffers of backup uploads and of the repository scrub |
+| 1/32 each | Messages of transactions; replica transfers |
+| The rest | The executable and the garbage collector |
+
+The `TXN`s of 256 KiB or more that a node coordinates share 1/32 of `--memory`. One that finds no room within 5 s gets
+`TRYAGAIN`. Scans of shards with values above 64 KiB wait for each other in order of arrival.

@@ -73,3 +73,17 @@ traffic. Pacing does not help a cluster that has no capacity for its third repli
 
 I suspected the return of the leaderships, eight a tick from each node. In the run on 15 servers, 150 of them moved within a second at a p99 of
 40 ms, so that stays. It was not measured on more than 15 servers.
+
+## The limits in 0.3
+
+The log keeps up to half of `--memory`, at most 2 GiB or an eighth of the disk, and twice that while a live replica needs it.
+
+For 10 s, missed log entries use only the capacity that live writes leave, unless the shard has no majority without them. After that
+they slow live writes down on a full link. The node leads again once all its replicas are current.
+
+A node receives several shards at once, each from the replica that is being drained, or else from the least busy one. After an interruption it keeps the finished shards, and
+starts the unfinished ones again. A received state lies beside the old one until it is complete, so the disk needs free space for
+one shard beyond its reserve. Without that space, one replica at a time may use three quarters of the reserve, if its new state frees space or
+its shard has no majority without it.
+A state that frees space may always take half of the free space. A nearly full node takes missed entries only up to a sixteenth of it. Any other replica stays behind, and the node is nearly full or logs `the state needs about N bytes`.
+If writes outrun two transfers in a row, the next ones ignore the [rate limit](../docs/storage.md#background-work).

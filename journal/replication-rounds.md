@@ -79,3 +79,8 @@ The parts by themselves, with a fixed interval of 10 ms, on 12 nodes that shared
 | And syncs | 345 | 1.5 | 0.09 |
 
 On 50 nodes at 20 transfers a second each, rounds of 15 ms saved 13% of the CPU time and doubled the latency, so rounds still need 1,000 proposals a second.
+
+## The rule in 0.3
+
+Where a commit takes 2 ms or more, a moderately loaded node collects requests for up to 2 ms and replicates them together,
+which saves packets. It stops doing so if that lowers its clients' throughput.

@@ -82,3 +82,18 @@ and 44 to 74 ms for 1,800 to 3,200 queries at the peak load.
 
 The CPU cost is within the noise of this machine, which is about 15%. `BenchmarkApplyTransfers` did not resolve it either: with 1,000 transfers a round, five runs took 8.5 to 13.6 µs
 uncounted (median 11.2) and 11.6 to 12.9 µs counted (12.6). With 50 a round, the medians were 17.8 and 17.3 µs. Nothing has run on 400 real nodes.
+
+## The rules in 0.3
+
+Each shard keeps a 64-bit sum. A *term* is a hash of an attempt and one of its shards.
+
+| Event | Effect on the sums |
+|---|---|
+| A shard applies its part, at the commit or in a redo | It adds its term. |
+| The home stores the committed record | It subtracts the terms of all parts. |
+| A redo reverts either | The shard reverses the change. |
+| A restore | The new shards get pseudorandom shares of the cut's total, so that the loss of any one shows. |
+
+At a barrier, each member also pins the state of its shards. During the upload, it corrects its sums for unfinished attempts: it asks the
+other members' pins for the record of each of its grants, and then for the other votes of each staged record. Only nodes that share an unfinished
+attempt exchange messages, and no write waits for them. Each member reports one number, and the manifest stores the total.

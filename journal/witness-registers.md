@@ -40,3 +40,7 @@ Expiry still deletes statements and packs, as it must.
 
 Three quiet nodes made 15 listings a second, nearly all to check the packs of earlier cuts before each recovery point. S3 bills a listing like an upload,
 so that check now makes one every 5 s there. The fifth minute of such a cluster had 148 listings, and 209 and 206 with one a second.
+
+## Renewal in 0.3
+
+Each node keeps a record in the repository. It renews that every few seconds while a peer is absent or it is the coordinator, and otherwise every 2 minutes. For 13 s after all nodes have restarted from a crash, it records only the loss of a peer.

@@ -86,3 +86,39 @@ cached rows after a flush, recycling a table under a view, not syncing an SSTabl
 
 Two other such runs hung. The stacks of one showed a deadlock in Pebble's in-memory file system (`Link` takes a read lock twice
 while `CrashClone` waits), not in the engine. The test now serializes those two calls.
+
+## The engine in 0.3
+
+**Writes.** Each group has a *memtable*, a hash index over a pointer-free arena. A write reads nothing and overwrites
+in place, so a hot key reaches the disk once per flush. A flush writes a group's records and applied index as
+*sstables*, which Pebble ingests atomically. Flushes run when the memtables fill, the log needs truncation, or a
+replay would take too long. Snapshots cause none.
+
+**Compactions.** In level 0, about six sstables of similar size merge into one, so ids and journal keys are rarely rewritten.
+When level 0 is full, the largest group moves to Pebble's lower levels. Frequently scanned groups merge earlier.
+
+**Reads.** A key outside the memtables and the row cache costs one block read, if index blocks and Bloom
+filters fit in memory. A new transaction id usually costs none: ids have their own filters, which get memory
+first. A write that reads, such as `INCRBY`, does so on every replica, and delays only its shard.
+Files whose keys average 2 KiB or more get blocks of 256 KiB instead of 8, for a small index. Their node runs one compaction at a time.
+
+**Pins.** A *view* (one read) or a *pin* (an upload or a transfer) records the end of the arena and the current Pebble snapshot.
+Entries before that end become immutable. This takes constant time and no I/O, so it fits inside the barrier. A pin stays valid when
+its group is dropped or replaced, unless the group was damaged.
+
+**Change log.** A flush hard-links its sstables before the ingestion, together with the Raft index of each record. The links keep
+values and tombstones through compaction. The changes after an index are a merge of these *runs* and the memtables, and need no point read.
+
+**Expiry index.** A flush also stores the expiring keys in order of time. An entry is checked against its key when it is due, so
+the work follows the number of due keys. The index is local.
+
+**Loaders.** A restore or a transfer builds sstables under a new key prefix. One ingestion switches the group to that prefix and deletes
+the old one. A returning replica ingests the changes that it missed over its present state.
+
+**Replay.** After a crash, a node applies the entries since its last flush. It flushes often enough that this replay needs about 3 s of
+computation and 160,000 reads from disk, even if a reboot has emptied the page cache. So the time does not grow with the data, but it
+does on a disk with fewer than 20,000 reads a second. Such flushes are at least 10 s apart, so a saturated node replays more.
+
+**A nearly full disk.** The node passes its leaderships on, adds the space of its flushed Raft log to the reserve, and stores only the changes that free space or that
+a majority needs. Missed writes may take three quarters of its free space, because deletions need the rest. A replica that lacks more counts toward no majority. A node also starts on a completely full disk. It deletes its unfinished files and `engine/reserve`, which holds 2 MiB or more for that purpose.
+If that is not enough, it shortens the change logs. Each change log holds at most 600 flushes.

@@ -2,7 +2,7 @@
 // injecting faults, records every request and reply, and checks the record against P1 to P9.
 //
 // A run consists of rounds. Each round injects every fault once, in random order, and ends with
-// the checks and a restore. Flags make it longer; see docs/benchmarking.md.
+// the checks and a restore. Flags make it longer; see test/README.md.
 package faults_test
 
 import (

@@ -51,6 +51,7 @@ func TestBadDeployment(t *testing.T) {
 
 			i.runSection("Stop the writes")
 			expectFragments(t, i.runSection("Find the last good time", "account=acct:2", "since="+since, goodTime), `"value":"100"`, `"value":"600"`, " 1000\n")
+			expectFragments(t, i.runSection("Read the past", goodTime, fmt.Sprint("port=", clustertest.ReservePorts(t, 1))), "900\n100\n")
 			i.runSection(remedy, goodTime, "bad_time="+i.waitForRecoveryPoint("610"))
 			i.sendTransfer("pay:8811", 100)
 			i.sendTransfer("pay:8814", 1)
@@ -58,6 +59,9 @@ func TestBadDeployment(t *testing.T) {
 			if remedy == "Restore" {
 				discarded, _ := os.ReadFile(filepath.Join(i.Directory, "discarded.jsonl"))
 				expectFragments(t, string(discarded), `"value":"610"`, `"id":"pay:8812"`, `"id":"pay:8813"`)
+				i.runSection("Undo the restore")
+				i.runSection("Replay the discarded payments")
+				i.expectBalances("390", "610")
 			}
 		})
 	}

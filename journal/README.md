@@ -34,6 +34,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Selecting the snapshot of a scheduled time](scheduled-time.md)
 - [Snapshots of 0.1 that are forgotten or untrusted](snapshots-of-0.1-without-trust.md)
 - [Finding the changes between two cuts](scanning-changes.md)
+- [Serving a cut from the repository](snapshot-serve.md)
 
 ## Restore and shard recovery
 
@@ -42,6 +43,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [Rebuilding and restoring dense nodes](dense-rebuild.md)
 - [Leads on repeated recoveries, copies and restores](recovery-leads.md)
 - [The checksum decides what follows a recovery](partial-cuts.md)
+- [Restore from checkpoints](checkpoints.md)
+- [Cuts after a restore](cuts-after-a-restore.md)
 
 ## Transactions
 
@@ -54,6 +57,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [Review of the commit protocol, the front end and shard recovery](transaction-review.md)
 - [The transaction checksum](transaction-checksum.md)
 - [An EXEC without its WATCH](exec-without-its-watch.md)
+- [Reads beside a frozen node](reads-beside-a-straggler.md)
+- [TXNSTATUS](transaction-status.md)
 
 ## The cost of a write
 
@@ -65,6 +70,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [Where a transfer waits on three nodes](transaction-throughput.md)
 - [Where a transfer's time over the floor went](latency-against-the-floor.md)
 - [Transfers on four dense nodes](dense-transfers.md)
+- [What the commit protocol can still save](commit-per-batch.md)
+- [What a transaction logs and stores](transaction-storage-cost.md)
 
 ## Replication
 
@@ -76,6 +83,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [Pacing the catch-up of returning followers](paced-catch-up.md)
 - [A leader whose own term was not durable](leader-with-an-unsynced-term.md)
 - [Review of replication and membership](replication-review.md)
+- [Wake-ups and packets on many small nodes](wake-ups-and-packets.md)
+- [One failure detector](failure-detector.md)
 
 ## Identity, membership and placement
 
@@ -91,9 +100,11 @@ Each file records one decision: the problem, the options with their figures, and
 - [Placement: copysets, contiguity and rebuild parallelism](placement.md)
 - [What healthy means, and where bytes go](health-and-placement.md)
 - [Leaderships by load](leaders-by-load.md)
+- [Placement by load](placement-by-load.md)
 
 ## Overload and memory
 
+- [One flow control](flow-control.md)
 - [Refusing the excess of transfers](overload.md)
 - [The load controller](load-controller.md)
 - [Pacing background work](background-pacing.md)
@@ -107,7 +118,6 @@ Each file records one decision: the problem, the options with their figures, and
 ## Storage
 
 - [The write-back table](write-back-table.md)
-- [Tiered compaction, and the engine's cost of a transfer](tiered-compaction.md)
 - [Reads from disk](reads-from-disk.md)
 - [Expiry, SCAN and DBSIZE without a read in SET](expiry-and-scan.md)
 - [SCAN after deletions, and DBSIZE](scan-and-count-cost.md)
@@ -116,6 +126,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [A node with a billion keys](growing-node.md)
 - [The whole job on a billion keys](billion-keys.md)
 - [Leads about panics, storage errors and upgrades](storage-leads.md)
+- [Tiered compaction, and the engine's cost of a transfer](tiered-compaction.md)
+- [Small records beside large ones](small-records-beside-large-ones.md)
 
 ## Clients
 
@@ -134,6 +146,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [Import formats](import-formats.md)
 - [Review of defaults and caveats](defaults-review.md)
 - [The demo on a busy laptop](demo-on-busy-machines.md)
+- [Confining users by key prefix](key-prefixes.md)
+- [Showing the load](load-visibility.md)
 
 ## Scale
 

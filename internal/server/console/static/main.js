@@ -85,7 +85,9 @@ async function refreshSnapshots(source) {
   const backup = sources.status.data?.snapshots ?? {};
   const completeIDs = (sources.attempts.data ?? []).filter((attempt) => attempt.state === "COMPLETE").map((attempt) => attempt.id);
   const version = [backup.snapshot_count, backup.latest_id, backup.hold_count, completeIDs.at(-1)].join();
-  if (version === source.version && !source.error && !sources.status.error) {
+  // The list can have a snapshot that was created and deleted between two polls of the status.
+  const matchesStatus = version === source.version && source.data.length === (backup.snapshot_count ?? 0);
+  if (matchesStatus && !source.error && !sources.status.error) {
     source.refreshTime = sources.status.refreshTime;
     return;
   }

@@ -109,6 +109,9 @@ func (f *revertFlags) connectAndRevert(command *cobra.Command) error {
 
 func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Client, options revert.Options) error {
 	from, to := options.From.Manifest, options.To.Manifest
+	if from.ID == to.ID {
+		return fmt.Errorf("--from and --to both select %s, cut at %s; give a --to that was cut after the bad writes", to.ID, to.CutTime.Format(time.RFC3339))
+	}
 	if to.Precedes(from) {
 		command.PrintErrln("stillpoint: warning: --from was cut after --to, so this applies their changes instead of undoing them")
 	}

@@ -64,6 +64,9 @@ func TestRevertChangesOnlyKeysThatStillHaveTheirBadValue(t *testing.T) {
 	}
 	expectResult(revertResult{1, 0, 0, "4"}, "", "--match", "*:rep*", "--yes")
 	expectResult(revertResult{}, "not confirmed", "--prefix", "a:")
+	if _, err := cluster.RunAdmin(ctx, "revert", "--from", good, "--to", good, "--prefix", "a:", "--yes"); err == nil || !strings.Contains(err.Error(), "both select") {
+		t.Errorf("revert between a cut and itself returned %v, expected a refusal", err)
+	}
 	expectResult(revertResult{7, 1, 1, "149"}, "1 keys are conflicts", "--prefix", "a:", "--dry-run")
 	expectResult(revertResult{7, 1, 1, "149"}, "1 keys are conflicts", "--prefix", "a:", "--yes")
 	expectResult(revertResult{0, 8, 1, "0"}, "1 keys are conflicts", "--prefix", "a:", "--yes")

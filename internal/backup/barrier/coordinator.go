@@ -76,6 +76,9 @@ type memberState struct {
 
 // Coordinator drives one attempt from PREPARE to the coverage check.
 type Coordinator struct {
+	// prepareDelay is the longest wait for a node that did not answer in PREPARE. It affects only PhaseTiming.Slowest.
+	prepareDelay Measurement
+
 	plan   Plan
 	status Status
 	// members holds all candidates until the probe, and then only those that lead shards.
@@ -197,6 +200,7 @@ func (c *Coordinator) finishCollection(now time.Duration) {
 	c.recordSlowest(c.confirmations.latencies)
 	switch c.confirmations.kind {
 	case KindReady:
+		c.recordPrepareDelay()
 		c.finishProbe(now)
 	case KindHeld:
 		// This is the instant of the snapshot. The members' own timers decide whether it was in time.

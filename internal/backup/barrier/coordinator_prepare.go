@@ -76,6 +76,10 @@ func (c *Coordinator) receiveReport(now time.Duration, member *memberState, repo
 			c.claimedShardCount--
 		}
 	}
+	if isLate := report.Round == 1 && c.round > 1; isLate && c.prepareDelay.Node == 0 {
+		// Only the first late report counts, because a frozen relay also delays its children.
+		c.prepareDelay = Measurement{Node: member.node, Duration: now - c.status.Phases[0].StartTime}
+	}
 	if member.reportRound == 0 || c.membersByNode[member.relay].reportRound == 0 {
 		member.relay = c.relays[report.Round-1][member.node]
 	}
@@ -92,8 +96,31 @@ func (c *Coordinator) receiveReport(now time.Duration, member *memberState, repo
 	}
 	if c.claimedShardCount == len(c.claims) && c.findSilentRelay() == nil {
 		c.slowestRoundTrip = now - c.status.Phases[0].StartTime
+		c.measureSilentLeader(c.slowestRoundTrip)
 		c.selectMembers()
 		c.sendProbe(now)
+	}
+}
+
+// measureSilentLeader attributes a discovery of several rounds to a previous leader that never reported.
+func (c *Coordinator) measureSilentLeader(duration time.Duration) {
+	if c.round == 1 {
+		return
+	}
+	for _, node := range c.plan.KnownLeaders {
+		if leader := c.membersByNode[node]; leader != nil && leader.reportRound == 0 {
+			c.prepareDelay = Measurement{Node: node, Duration: duration}
+			return
+		}
+	}
+}
+
+// recordPrepareDelay lists prepareDelay first if it exceeds the latencies of the last probe.
+func (c *Coordinator) recordPrepareDelay() {
+	timing := &c.status.Phases[0]
+	if c.prepareDelay.Duration > timing.Slowest[0].Duration {
+		others := slices.DeleteFunc(timing.Slowest, func(latency Measurement) bool { return latency.Node == c.prepareDelay.Node })
+		timing.Slowest = append([]Measurement{c.prepareDelay}, others[:min(len(others), maxSlowestCount-1)]...)
 	}
 }
 
@@ -228,6 +255,9 @@ func (c *Coordinator) markBranchSlow(straggler base.NodeID) {
 
 func (c *Coordinator) retryProbe(now time.Duration, failure Failure) {
 	c.markBranchSlow(failure.Node)
+	if failure.Cause == CauseSlowMember {
+		c.prepareDelay.keepLonger(Measurement{Node: failure.Node, Duration: now - c.confirmations.startTime})
+	}
 	if c.probeCount < maxProbeCount {
 		c.sendProbe(now)
 	} else {

@@ -139,6 +139,28 @@ func TestStragglerIsNamed(t *testing.T) {
 	}
 }
 
+func TestSuccessfulPrepareNamesTheNodeThatDelayedIt(t *testing.T) {
+	for _, frozenNode := range []base.NodeID{leafID, relayID} {
+		for name, scenario := range map[string]struct {
+			kind            Kind
+			losesLeadership bool
+		}{"late report": {KindPrepare, false}, "late probe": {KindProbe, false}, "election": {KindPrepare, true}} {
+			t.Run(fmt.Sprintf("node %d, %s", frozenNode, name), func(t *testing.T) {
+				c := newTestCluster(t, treeServerCount)
+				freezeDuration := 250 * time.Millisecond
+				if scenario.losesLeadership {
+					c.schedule(freezeDuration, func() { c.electLeader(1, base.ShardID(frozenNode), true) })
+					freezeDuration = time.Minute
+				}
+				c.onFirst(scenario.kind, frozenNode, func() { c.getServer(frozenNode).frozenUntil = c.now + freezeDuration })
+				if slowest := c.expectSuccess().Phases[0].Slowest[0]; slowest.Node != frozenNode || slowest.Duration < probeTimeout {
+					t.Errorf("slowest member of PREPARE = %+v, expected node %d with at least %v", slowest, frozenNode, probeTimeout)
+				}
+			})
+		}
+	}
+}
+
 func TestFrozenCoordinatorBlamesItself(t *testing.T) {
 	c := newTestCluster(t, treeServerCount)
 	c.onFirst(KindAcquire, relayID, func() { c.servers[0].frozenUntil = c.now + 2*time.Second })

@@ -41,7 +41,9 @@ func buildResponses() map[string]string {
 	}
 	const attemptFields = `"start_time": "2028-01-01T00:00:00Z", "coordinator": 1, "shard_count": 16384, "exported_shard_count": 0, "uploaded_bytes": 0`
 	return map[string]string{
-		"/v1/latency": `{"time": "2028-01-01T00:00:10Z", "sampled_node_count": 16, "points": []}`,
+		"/v1/latency":            `{"time": "2028-01-01T00:00:10Z", "sampled_node_count": 16, "points": [], "nodes": [{"id": 26, "has_answered": false}]}`,
+		"/v1/snapshots/excluded": `[{"id": "corrupt", "cut_time": "2027-12-31T20:30:00.123456789Z", "kind": "scheduled", "uploaded_bytes": 1, "state": "DAMAGED"}]`,
+		"/v1/restore/history":    fmt.Sprintf(`[{"id": 1, "state": "FAILED", "reason": %q, "user": "operator", "request": {}, "snapshot_id": "source", "start_time": "2027-12-31T23:30:00Z"}]`, markup),
 		"/v1/load": `{"mean_cpu_cores": 2, "nodes": [{"id": 7, "cpu_cores": 3.9, "core_count": 4, "is_saturated": true, "writes_per_second": 9000}],
 			"shards": [{"id": 99, "leader": 7, "writes_per_second": 8100}]}`,
 		"/v1/hot-keys": fmt.Sprintf(`{"keys": [{"key": %q, "shard": 99, "writes_per_second": 8000}], "missing_nodes": [51],
@@ -50,9 +52,9 @@ func buildResponses() map[string]string {
 		"/v1/status": fmt.Sprintf(`{"cluster_id": %q, "coordinator": 1, "replication_factor": 3, "shard_count": 16384, "unavailable_shard_count": 0,
 			"under_replicated_shard_count": 147, "moving_shard_count": 147, "nodes": [%s], "writes": {"paused": true, "reason": %[1]q},
 			"restore": {"state": "SAFETY_SNAPSHOT", "snapshot_id": "source", "staged_percent": 100, "staged_bytes": 9e13},
-			"snapshots": {"interval": "0s", "missed_count": 2, "is_missed": true, "recovery_interval": "5s", "latest_cut_time": "2027-12-31T23:00:00Z",
+			"snapshots": {"interval": "0s", "damaged_count": 1, "missed_count": 2, "is_missed": true, "recovery_interval": "5s", "latest_cut_time": "2027-12-31T23:00:00Z",
 				"earliest_point_time": "2027-12-31T00:00:05Z", "covered_time": "2028-01-01T00:00:05Z"}}`, markup, strings.Join(nodes, ",")),
-		"/v1/snapshots/history": fmt.Sprintf(`[{"id": "deleted", "state": "COMPLETE", %s},
+		"/v1/snapshots/history": fmt.Sprintf(`[{"id": "deleted", "state": "COMPLETE", %s}, {"id": "corrupt", "state": "COMPLETE", %[1]s},
 			{"id": "failed", "state": "FAILED", "reason": %q, "cause": "slow_member", "member": 701, %[1]s,
 				"phases": [{"phase": "PREPARE", "start_ms": 0, "duration_ms": 12}, {"phase": "ACQUIRE", "start_ms": 12, "duration_ms": 40}]},
 			{"id": "running", "state": "RUNNING", "pending_members": [701], "processed_bytes": 5e8, "total_bytes": 1e9, %[1]s,
@@ -87,11 +89,14 @@ func TestConsoleRendersALargeCluster(t *testing.T) {
 	page.waitUntil(`document.getElementById("nodes").offsetHeight < 250 && document.documentElement.scrollWidth <= innerWidth`)
 	page.waitUntil(`/schedule off\s+2 missed/.test(getText("#next-snapshot")) && getText("#recovery-window").includes("24 h") && getText("#disk").includes("301 GB")`)
 	page.waitUntil(`/Writes are paused.*Clients get LOADING.*20 of the 49 replicas.*Missed snapshot/s.test(getText("#activity"))`)
-	page.waitUntil(`getText("#attempt-deleted").includes("DELETED") && getText("#snapshot-count").includes("200 of 17,520")`)
+	page.waitUntil(`getText("#attempt-deleted").includes("deleted, or in a previous repository") && getText("#snapshot-count").includes("200 of 17,521")`)
 	page.waitUntil(`getText("#timeline").includes("Waiting for node 701") && !/node\s55/.test(getText("#timeline"))`)
 	page.waitUntil(`/7 \(saturated\).*1.95×/.test(getText("#busiest-nodes")) && /loyalty.*150,000/.test(getText("#busiest-users")) && getText("#busiest-shards").includes("8,100")`)
+	page.waitUntil(`/not healthy\s+147 shards are under-replicated/.test(getText("#health")) && getText("#attempt-corrupt").includes("DAMAGED")`)
+	page.waitUntil(`getText("#activity").includes("The last restore failed") && getText("#restore-1").includes("FAILED")`)
+	page.waitUntil(`getText("#latency-scope").includes("no answer from node 26") && getText("#latency-note").includes("frozen")`)
 	page.click("#attempt-failed", "")
-	page.waitUntil(fmt.Sprintf(`["#timeline", "#cluster", "#activity", "#busiest-keys"].every((selector) => getText(selector).includes(%q)) && count("#injected") === 0`, markup))
+	page.waitUntil(fmt.Sprintf(`["#timeline", "#cluster", "#activity", "#restores", "#busiest-keys"].every((selector) => getText(selector).includes(%q)) && count("#injected") === 0`, markup))
 	page.waitUntil(`[...document.querySelectorAll(".scroll, #timeline")].every((element) => element.scrollWidth <= element.clientWidth)`)
 
 	page.clickAcrossRefresh("node-1000")
@@ -104,6 +109,9 @@ func TestConsoleRendersALargeCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	page.waitUntil(`count("#snapshots tbody tr") === 1 && getText("#snapshots a").includes("-000028-")`)
+	for _, query := range []string{"damaged", "2027-12-31T20:30:00.123456789Z", "2027-12-31T20:30:00.123Z", "2027-12-31 20:30:00 UTC"} {
+		page.waitUntil(fmt.Sprintf(`(search.value = %q, search.dispatchEvent(new Event("input")), count("#snapshots tbody tr") === 1 && count("#snapshot-corrupt .damaged") === 1)`, query))
+	}
 
 	lacksReadRole.Store(true)
 	if err := chromedp.Do(page.ctx, chromedp.Reload()); err != nil {

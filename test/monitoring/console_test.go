@@ -5,10 +5,13 @@ package monitoring
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -75,7 +78,7 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	deletedID := running.MustCreateSnapshot().ID
 	page.waitUntil(fmt.Sprintf(`getText("#snapshots").includes(%q)`, deletedID))
 	running.MustRunAdmin("snapshot", "delete", deletedID)
-	page.waitUntil(fmt.Sprintf(`!getText("#snapshots").includes(%q) && getText("#attempt-%[1]s").includes("DELETED")`, deletedID))
+	page.waitUntil(fmt.Sprintf(`!getText("#snapshots").includes(%q) && getText("#attempt-%[1]s").includes("UNLISTED")`, deletedID))
 	running.MustRunAdmin("snapshot", "schedule", "--interval", "0")
 	running.MustRunAdmin("pause-writes")
 	page.waitUntil(`getText("#next-snapshot").includes("schedule off") && getText("#activity").includes("Writes are paused")`)
@@ -100,5 +103,22 @@ func TestConsoleShowsARestoreAndTheMemberThatItWaitsFor(t *testing.T) {
 	page.waitUntil(`!/undefined|NaN/.test(document.body.innerText)`)
 	running.SetFaultPoints(slow)
 	running.Must(<-result)
-	page.waitUntil(`count("#activity[hidden]") === 1 && getText("#snapshots").includes("safety")`)
+	page.waitUntil(`count("#activity[hidden]") === 1 && getText("#snapshots").includes("safety") && getText("#restores").includes("COMPLETE")`)
+}
+
+func TestConsoleOverTLSShowsHealthAndALostMajority(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, devcluster.Options{NodeCount: 3, IsSecured: true})
+	nodes := running.Nodes()
+	address := url.URL{Scheme: "https", Host: nodes[0].AdminAddress, User: url.UserPassword(running.Credentials.User, running.Credentials.Password)}
+	// The browser's trust store lacks the CA of the test cluster.
+	page := openURL(t, address.String(), chromedp.Flag("ignore-certificate-errors", true))
+	page.waitUntil(`getText("#health dd") === "healthy" && count(".node.up") === 3 && count("#error[hidden]") === 1`)
+	page.waitUntil(`(fetch(location.origin + "/v1/snapshots/excluded").then(async (response) => { window.excluded = await response.json(); }), window.excluded?.length === 0)`)
+
+	nodes[1].Kill()
+	nodes[2].Kill()
+	page.waitUntil(`count("#summary.stale") === 1`)
+	running.Must(chromedp.Do(page.ctx, chromedp.Reload()))
+	page.waitUntil(`/unknown.*majority/s.test(getText("#health")) && count("#sampled-nodes .up") === 1 && count('#sampled-nodes a[href^="https://"]') > 0`)
 }

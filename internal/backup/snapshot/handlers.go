@@ -30,7 +30,8 @@ func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, PruneRoute, (*coordinator).prune)
 	handleRoute(s, server, ScrubRoute, (*coordinator).handleScrub)
 	handleRoute(s, server, CheckRepositoryRoute, (*coordinator).handleCheckRepository)
-	handleQuery(s, server, ListRoute, (*coordinator).listSnapshots)
+	handleQuery(s, server, ListRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(false) })
+	handleQuery(s, server, ExcludedRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(true) })
 	handleQuery(s, server, HistoryRoute, func(c *coordinator) []catalog.Attempt {
 		return slices.DeleteFunc(append([]catalog.Attempt{}, c.listAttempts()...), func(attempt catalog.Attempt) bool { return attempt.IsRecoveryPoint })
 	})
@@ -115,11 +116,17 @@ func (c *coordinator) handleWait(ctx context.Context, request CreateRequest) (Cr
 	return CreateResponse{Outcome: outcome, RequestTime: requestTime, ResponseTime: c.readClock().Wall}, err
 }
 
-func (c *coordinator) listSnapshots() []ListedSnapshot {
+func (c *coordinator) listSnapshots(selectsExcluded bool) []ListedSnapshot {
 	stored, listed := c.getCatalog(), []ListedSnapshot{}
 	for _, snapshot := range stored.Snapshots {
-		if !snapshot.IsDamaged && !snapshot.IsPartial {
-			listed = append(listed, ListedSnapshot{snapshot.ID, snapshot.CutTime, snapshot.Kind, snapshot.UploadedBytes, stored.IsHeld(snapshot.ID)})
+		var state string
+		if snapshot.IsDamaged {
+			state = "DAMAGED"
+		} else if snapshot.IsPartial {
+			state = "PARTIAL"
+		}
+		if isExcluded := state != ""; isExcluded == selectsExcluded {
+			listed = append(listed, ListedSnapshot{snapshot.ID, snapshot.CutTime, snapshot.Kind, snapshot.UploadedBytes, stored.IsHeld(snapshot.ID), state})
 		}
 	}
 	return listed

@@ -26,8 +26,10 @@ var (
 	// HistoryRoute returns the recent attempts, oldest first.
 	HistoryRoute = newGetRoute[[]catalog.Attempt]("/v1/snapshots/history")
 	// ListRoute returns the snapshots that can be restored, oldest first.
-	ListRoute   = newGetRoute[[]ListedSnapshot]("/v1/snapshots/list")
-	StatusRoute = newGetRoute[Status]("/v1/snapshots/status")
+	ListRoute = newGetRoute[[]ListedSnapshot]("/v1/snapshots/list")
+	// ExcludedRoute returns the damaged and the PARTIAL snapshots, which ListRoute omits, oldest first.
+	ExcludedRoute = newGetRoute[[]ListedSnapshot]("/v1/snapshots/excluded")
+	StatusRoute   = newGetRoute[Status]("/v1/snapshots/status")
 
 	GetSettingsRoute    = newGetRoute[catalog.Settings]("/v1/snapshots/settings")
 	UpdateSettingsRoute = admin.Route[SettingsChange, catalog.Settings]{Method: http.MethodPost, Path: "/v1/snapshots/settings",
@@ -106,6 +108,8 @@ type ListedSnapshot struct {
 	Kind          repository.Kind `json:"kind"`
 	UploadedBytes int64           `json:"uploaded_bytes"`
 	IsHeld        bool            `json:"is_held"`
+	// State is DAMAGED or PARTIAL in the response of ExcludedRoute, and otherwise empty.
+	State string `json:"state,omitempty"`
 }
 
 // CancelRequest ends the waiting snapshot requests.

@@ -39,8 +39,17 @@ type Latency struct {
 	Time time.Time `json:"time"`
 	// SampledNodeCount is the number of nodes whose writes Points covers.
 	SampledNodeCount int `json:"sampled_node_count"`
+	// Nodes lists the nodes that were called.
+	Nodes []SampledNode `json:"nodes"`
 	// Points has one element for each second with writes, oldest first.
 	Points []Point `json:"points"`
+}
+
+// SampledNode is a node that was asked for its latency.
+type SampledNode struct {
+	ID           base.NodeID `json:"id"`
+	AdminAddress string      `json:"admin_address"`
+	HasAnswered  bool        `json:"has_answered"`
 }
 
 // Point summarizes the writes that arrived in one second.
@@ -76,27 +85,30 @@ func HandleLatency(server *admin.Server, peers *transport.Transport, getTopology
 		var mutex sync.Mutex
 		var calls sync.WaitGroup
 		var series [][]window.Sample
-		for _, node := range selectNodes(getTopology().Nodes) {
+		nodes := selectNodes(getTopology().Nodes)
+		for index, node := range nodes {
 			calls.Go(func() {
 				// A node that does not answer is left out of SampledNodeCount.
-				if samples, err := listSamplesMethod.Call(ctx, peers, node, struct{}{}); err == nil {
+				if samples, err := listSamplesMethod.Call(ctx, peers, node.ID, struct{}{}); err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
-					series = append(series, samples)
+					series, nodes[index].HasAnswered = append(series, samples), true
 				}
 			})
 		}
 		calls.Wait()
-		return Latency{Time: time.Now(), SampledNodeCount: len(series), Points: mergeSeries(series)}, nil
+		return Latency{Time: time.Now(), SampledNodeCount: len(series), Nodes: nodes, Points: mergeSeries(series)}, nil
 	})
 }
 
 // selectNodes returns up to maxSampledNodeCount nodes that are up, evenly spaced by id.
-func selectNodes(nodes []*topology.Node) (selected []base.NodeID) {
+func selectNodes(nodes []*topology.Node) []SampledNode {
+	selected := []SampledNode{}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool { return node.IsDown })
 	count := min(len(nodes), maxSampledNodeCount)
 	for index := range count {
-		selected = append(selected, nodes[index*len(nodes)/count].ID)
+		node := nodes[index*len(nodes)/count]
+		selected = append(selected, SampledNode{ID: node.ID, AdminAddress: node.AdminAddress})
 	}
 	return selected
 }

@@ -47,8 +47,11 @@ function listBackupItems(backup) {
   ];
 }
 
-export function renderActivity(status) {
+export function renderActivity(status, restores) {
+  const lastRestore = restores.findLast((restore) => !restore.request.dry_run);
   const items = [
+    lastRestore?.state === "FAILED" && createItem("down", "The last restore failed",
+      `${lastRestore.snapshot_id}, started at ${formatDateTime(lastRestore.start_time)} UTC: ${lastRestore.reason}`),
     status.writes?.paused && createItem("down", "Writes are paused", status.writes.reason ?? ""),
     status.restore && createRestoreItem(status.restore),
     createRebuildItem(status),

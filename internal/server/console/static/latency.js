@@ -73,9 +73,11 @@ function createMarker(attempt, { startTime, endTime, bottom, toX }) {
 }
 
 export function renderLatency(latency, attempts) {
-  updateContent("latency-scope", `per second, in UTC, measured on ${latency.sampled_node_count} nodes`);
+  const missingIDs = latency.nodes.filter((node) => !node.has_answered).map((node) => node.id);
+  updateContent("latency-scope", `per second, in UTC, measured on ${latency.sampled_node_count} nodes`,
+    missingIDs.length > 0 ? `; no answer from node ${missingIDs.join(", ")}` : "");
   if (latency.points.length === 0) {
-    updateContent("latency", createSVGElement("text", { x: "50%", y: "50%", "text-anchor": "middle" }, "No writes in the last 10 minutes"));
+    updateContent("latency", createSVGElement("text", { x: "50%", y: "50%", "text-anchor": "middle" }, "These nodes answered no writes in the last 10 minutes"));
     return;
   }
   const scales = createScales(latency, document.getElementById("latency").getBoundingClientRect());

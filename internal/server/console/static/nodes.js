@@ -1,4 +1,4 @@
-import { createElement, createRow, createStatus, createTable, formatBytes, formatCount, updateContent } from "./dom.js";
+import { createElement, createNote, createRow, createStatus, createTable, formatBytes, formatCount, updateContent } from "./dom.js";
 import { getSelection, setSelection } from "./selection.js";
 
 // Above this count, a node is a small square without its id.
@@ -11,6 +11,7 @@ const CONDITIONS = ["down", "unhealthy", "slow", "drained", "up"];
 function listProblems(node) {
   return [
     node.disk_error,
+    node.is_stopping && "stopping",
     node.is_disk_full && "disk nearly full",
     node.awaited_nodes && `awaits nodes ${node.awaited_nodes.join(", ")}`,
     node.unreachable_nodes && `cannot reach nodes ${node.unreachable_nodes.join(", ")}`,
@@ -43,6 +44,15 @@ function createZones(nodes, selectedID) {
     createElement("span", { class: "muted" }, label), createElement("div", {}, ...members.map(createButton))));
 }
 
+// renderSampledNodes shows the nodes of the latency sample, which needs no coordinator. It shows nothing if nodes is null.
+export function renderSampledNodes(nodes) {
+  const rows = (nodes ?? []).map((node) => createRow({}, node.id, createConsoleLink(node),
+    createElement("span", { class: `status ${node.has_answered ? "up" : "down"}` }, node.has_answered ? "yes" : "no")));
+  updateContent("sampled-nodes", ...(rows.length > 0
+    ? [createNote("Without a coordinator, this node calls a sample of the nodes that were last known to be up."), createTable(["Node", "Console", "Answers"], rows)]
+    : []));
+}
+
 export function renderNodes({ nodes, coordinator }) {
   const selectedID = Number(getSelection("node"));
   const listNodes = (condition) => nodes.filter((node) => getCondition(node) === condition);
@@ -58,5 +68,5 @@ export function renderNodes({ nodes, coordinator }) {
     formatBytes(node.stored_bytes), node.state === "UP" ? formatBytes(node.disk_free_bytes) : "", listProblems(node).join("; ")));
   updateContent("node-details", rows.length > 0
     ? createTable(["Node", "State", "Client address", "Console", "Zone", "Mode", "Version", "Shards led", "Replicas", "Stored", "Disk free", "Problems"], rows)
-    : createElement("span", { class: "muted" }, "All nodes are healthy. Select one for its details."));
+    : createElement("span", { class: "muted" }, "No node reports a problem. Select one for its details."));
 }

@@ -5,7 +5,11 @@ import { createSnapshotLink } from "./snapshot_list.js";
 
 const MAX_LISTED_MEMBER_COUNT = 3;
 
-const describeCause = (attempt) => [attempt.member && `node ${attempt.member}`, attempt.cause].filter(Boolean).join(": ");
+function describeCause(attempt) {
+  // The catalog does not record why a snapshot left it.
+  if (attempt.state === "UNLISTED") return "deleted, or in a previous repository";
+  return [attempt.member && `node ${attempt.member}`, attempt.cause].filter(Boolean).join(": ");
+}
 
 export function renderHistory(attempts, selectedID) {
   const rows = attempts.toReversed().map((attempt) => createRow(
@@ -19,7 +23,7 @@ export function renderHistory(attempts, selectedID) {
     describeCause(attempt)));
   updateContent("history-scope", `the most recent ${attempts.length}; older ones are not kept`);
   updateContent("history", rows.length > 0
-    ? createTable(["Started (UTC)", "Id", "State", "Longest hold", "Duration", "Uploaded", "Cause"], rows)
+    ? createTable(["Started (UTC)", "Id", "State", "Longest hold", "Duration", "Uploaded changes", "Cause"], rows)
     : createNote("No attempts yet."));
 }
 

@@ -9,10 +9,29 @@ function createTile(id, label, value, { condition = "", detail = "" }) {
 
 const formatAge = (time, now) => (time ? `${formatSeconds((now - Date.parse(time)) / 1000)} ago` : "none");
 
+// The order of the causes is that of "stillpoint status".
+function describeHealthProblem(status) {
+  if (status.unavailable_shard_count > 0) return `${formatCount(status.unavailable_shard_count)} shards are unavailable`;
+  if (status.refusing_shard_count > 0) return `transactions are partial, so ${formatCount(status.refusing_shard_count)} shards refuse clients`;
+  if (status.has_partial_transactions) return "transactions are partial, so cuts are PARTIAL";
+  if (status.dead_links) return `${formatCount(status.dead_links.length)} node pairs cannot reach each other`;
+  if (status.under_replicated_shard_count > 0) return `${formatCount(status.under_replicated_shard_count)} shards are under-replicated`;
+  if (status.is_system_group_under_replicated) return "the system group is under-replicated";
+  return "with so few replicas, one stopped node costs a majority";
+}
+
+export function renderUnknownHealth() {
+  updateContent("summary", createTile("health", "Health", "unknown",
+    { condition: "down", detail: "No coordinator answers. The system group may have lost its majority, or this node may be partitioned from it." }));
+}
+
 function createClusterTiles(status) {
   const upNodes = status.nodes.filter((node) => node.state === "UP");
   const [fullest] = upNodes.toSorted((first, second) => first.disk_free_bytes - second.disk_free_bytes);
   return [
+    status.is_healthy
+      ? createTile("health", "Health", "healthy", { condition: "up" })
+      : createTile("health", "Health", "not healthy", { condition: "down", detail: describeHealthProblem(status) }),
     createTile("nodes-up", "Nodes up", `${formatCount(upNodes.length)} of ${formatCount(status.nodes.length)}`,
       { condition: upNodes.length < status.nodes.length ? "warning" : "" }),
     createTile("shards-available", "Shards available", `${formatCount(status.shard_count - status.unavailable_shard_count)} of ${formatCount(status.shard_count)}`,

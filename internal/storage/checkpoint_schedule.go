@@ -32,6 +32,8 @@ type CheckpointPolicy struct {
 	Epoch      uint64
 	// MaxDelay bounds the random delay of a checkpoint, which keeps nodes under equal load from flushing together.
 	MaxDelay time.Duration
+	// A replica whose term exceeds that of its last checkpoint by more than MaxTermGap needs a new one.
+	MaxTermGap uint64
 }
 
 // SetCheckpointPolicy applies policy from the next second on. Until its first call, no checkpoint is created or expires.
@@ -39,7 +41,7 @@ func (e *Engine) SetCheckpointPolicy(policy CheckpointPolicy) { e.checkpoints.po
 
 // checkpointBacklog describes the groups of a generation, relative to its last checkpoint.
 type checkpointBacklog struct {
-	// age counts from the last checkpoint or, if isFirst, from when the generation was first seen.
+	// age counts from checkpointScheduler.lastTime. isFirst is set if no earlier checkpoint can serve the current terms.
 	age                                  time.Duration
 	isFirst, isIdle                      bool
 	groupCount, totalBytes, changedBytes int64
@@ -91,13 +93,13 @@ func (c *checkpointScheduler) runStep() error {
 	case policy.Window == 0 || !s.hasSpaceForNewCheckpoint():
 		c.flushTime, c.isFlushing = time.Time{}, false
 		return nil
-	case isRestored && c.measureBacklog().groupCount > 0:
+	case isRestored && c.measureBacklog(policy.MaxTermGap).groupCount > 0:
 		// The staged state precedes every cut of the generation. It needs no flush, and so no delay.
 		return s.createCheckpoint(*policy)
 	case c.isFlushing && !s.engine.flusher.isSweepRequested.Load():
 		c.flushTime, c.isFlushing, c.lastTime = time.Time{}, false, time.Now()
 		return s.createCheckpoint(*policy)
-	case c.flushTime.IsZero() && c.measureBacklog().isDue(policy.Window):
+	case c.flushTime.IsZero() && c.measureBacklog(policy.MaxTermGap).isDue(policy.Window):
 		c.flushTime = time.Now().Add(rand.N(min(policy.MaxDelay, policy.Window/minCheckpointsPerWindow)+1) - maintenanceInterval)
 	}
 	if !c.isFlushing && !c.flushTime.IsZero() && time.Now().After(c.flushTime) {
@@ -107,7 +109,7 @@ func (c *checkpointScheduler) runStep() error {
 	return nil
 }
 
-func (c *checkpointScheduler) measureBacklog() checkpointBacklog {
+func (c *checkpointScheduler) measureBacklog(maxTermGap uint64) checkpointBacklog {
 	e, last := c.store.engine, &Checkpoint{}
 	for _, checkpoint := range slices.Backward(e.ListCheckpoints()) {
 		if checkpoint.Generation == c.generation {
@@ -126,6 +128,9 @@ func (c *checkpointScheduler) measureBacklog() checkpointBacklog {
 		}
 		g.mutex.Lock()
 		if g.damage == nil && !g.descriptor.isExpiryIndexIncomplete {
+			if linked, isFound := last.Shards[g.id.Shard()]; isFound && g.descriptor.applied.Term > linked.Term+maxTermGap {
+				backlog.isFirst, changedBytes = true, groupBytes
+			}
 			writeIndexSum += g.lastWriteIndex
 			backlog.groupCount, backlog.totalBytes, backlog.changedBytes = backlog.groupCount+1, backlog.totalBytes+groupBytes, backlog.changedBytes+changedBytes
 		}

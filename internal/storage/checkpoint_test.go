@@ -225,3 +225,19 @@ func TestRestoredGenerationGetsACheckpointWithoutDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestSkippedTermsMakeACheckpointDueWithoutAWrite(t *testing.T) {
+	t.Parallel()
+	engine := mustOpenEngine(t, t.TempDir(), Options{})
+	mustCreateCheckpoint(t, engine)
+	group, scheduler := mustOpenGroup(t, engine, base.NewGroupID(1, 1)), checkpointScheduler{store: &engine.checkpoints, generation: 1}
+	const maxTermGap = 100
+	for _, termGap := range []uint64{maxTermGap, maxTermGap + 1} {
+		requireNoError(t, group.NewBatch().Commit(Applied{Index: group.GetApplied().Index + 1, Term: 1 + termGap}))
+		backlog := scheduler.measureBacklog(maxTermGap)
+		backlog.age = minCheckpointInterval
+		if isDue := backlog.isDue(time.Hour); isDue != (termGap > maxTermGap) {
+			t.Errorf("isDue = %t after %d terms, expected %t", isDue, termGap, !isDue)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -68,7 +69,8 @@ func (s *Service) followCheckpointPolicy() {
 			continue
 		}
 		policy := storage.CheckpointPolicy{Generation: current.Generation, Epoch: *epoch, MaxDelay: min(checkpointDelayPerNode*time.Duration(len(current.Nodes)), maxCheckpointDelay)}
-		if current.RepositoryURL != "" { // Only a cut makes a checkpoint usable.
+		policy.MaxTermGap = kv.ReformedTermGap - 1 // A restart of all nodes skips as many terms as `shard recover` does.
+		if current.RepositoryURL != "" {           // Only a cut makes a checkpoint usable.
 			policy.Window = time.Duration(readCheckpointWindow(current))
 		}
 		s.config.Engine.SetCheckpointPolicy(policy)

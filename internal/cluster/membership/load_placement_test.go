@@ -191,6 +191,22 @@ func TestHotShardStaysAndItsNeighboursLeave(t *testing.T) {
 		if count := m.runFor(3 * placement.ReturnDelay); count > 0 {
 			t.Errorf("%+v: a new coordinator made %d moves under the same load", test, count)
 		}
+		m.setEvenRate(170)
+		if m.runFor(4 * placement.ReturnDelay); m.countLedShards(leader) < 27 {
+			t.Errorf("%+v: the node leads %d shards after the load has ended, expected at least 27", test, m.countLedShards(leader))
+		}
+	}
+}
+
+func TestEvenLoadOnFewShardsMovesNothing(t *testing.T) {
+	for _, shardCount := range []int{1, 3, 6, 180} {
+		m := newLoadedModel(6, shardCount, 6)
+		for id := range m.Shards {
+			m.rates[id] = health.ShardLoad{ReadsPerSecond: 100_000 + int64(id)}
+		}
+		if count := m.runFor(2 * time.Minute); count > 0 {
+			t.Errorf("%d moves of %d shards, expected none", count, shardCount)
+		}
 	}
 }
 

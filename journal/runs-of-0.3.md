@@ -37,7 +37,18 @@ On 12 and 48 nodes only 0.3 flushed within the window, perhaps for checkpoints, 
 | SET again | 0.2.1 | 1,553; 1,837; 1,433 | 101; 111; 104 | 185; 80; 110 |
 | | 0.3 | 1,513; 1,438; 1,336 | 88; 90; 79 | 108; 105; 130 |
 
-The causes of these losses are unknown. My command for 8,192 in flight gave no report, so that load and SETs after it are not measured.
+A load of 8,192 in flight before the last row gave no report. On a quieter host, a2102c3 then ran these rows on a new cluster, for 2, 3 and 2 s:
+
+| Load | Build | Thousands/s | Thousands per CPU-second | p99, ms |
+|---|---|---|---|---|
+| 512 in flight | 0.2.1 | 51; 58; 58 | 3.54; 3.39; 3.53 | 20; 15; 15 |
+| | 0.3 | 57; 58; 58 | 3.56; 3.83; 3.86 | 15; 19; 17 |
+| 8,192 in flight | 0.2.1 | 110; 134; 137 | 4.71; 5.29; 5.50 | 141; 109; 100 |
+| | 0.3 | 157; 159; 170 | 6.60; 6.38; 6.87 | 89; 89; 83 |
+| SET | 0.2.1 | 1,427; 1,929; 1,819 | 89; 101; 97 | 140; 68; 76 |
+| | 0.3 | 1,520; 1,420; 1,442 | 79; 75; 74 | 134; 133; 131 |
+
+The loss of SETs is real, and its cause is unknown. Transfers were slow only directly after peak SETs on the busy host, and I have not separated those two conditions.
 
 ## The p99 of 48 nodes
 

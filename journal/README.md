@@ -186,3 +186,4 @@ Each file records one decision: the problem, the options with their figures, and
 - [The goals of 0.2, and what was measured](figures-of-0.2.md)
 - [The single runs of 373704a](runs-of-0.2.md)
 - [A review of the speed work before 0.2](review-of-0.2.md)
+- [0.3 against 0.2.1](runs-of-0.3.md)

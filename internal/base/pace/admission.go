@@ -37,6 +37,10 @@ const (
 	// networkLimitRetention is how long the network counts as the bottleneck after TCP last showed that.
 	networkLimitRetention = 30 * time.Second
 	networkCheckInterval  = 100 * time.Millisecond
+	// A node that finishes more than maxNetworkLimitedRate of cost a second does not lack packets, although its bursts
+	// cause retransmissions. highRateRetention outlasts the time for which Network.IsCongested reports those.
+	maxNetworkLimitedRate = 12_500 * TransferCost
+	highRateRetention     = 6 * time.Second
 	// saturationRetention is how long IsSaturated holds after a write was delayed.
 	saturationRetention = 3 * time.Second
 )
@@ -105,6 +109,8 @@ type AdmissionController struct {
 
 	network                                   Network
 	nextNetworkCheckTime, networkLimitEndTime time.Duration
+	// highRateEndTime is highRateRetention after a network check last found more than maxNetworkLimitedRate.
+	highRateEndTime time.Duration
 	// delayEndTime is limitRetention after any window last delayed a write.
 	delayEndTime time.Duration
 	// lightClientEndTime outlasts the last write of a light client by more than a brief backlog of that client does.
@@ -252,7 +258,10 @@ func (a *AdmissionController) tryStartNetworkCheck(now, delay time.Duration) boo
 func (a *AdmissionController) checkNetwork(now time.Duration) {
 	isCongested := a.network.IsCongested()
 	a.mutex.Lock()
-	if isCongested {
+	if a.node.meanRate > maxNetworkLimitedRate {
+		a.highRateEndTime, a.networkLimitEndTime = now+highRateRetention, 0
+	}
+	if isCongested && now >= a.highRateEndTime {
 		a.networkLimitEndTime = now + networkLimitRetention
 	}
 	lacksPackets := now < min(a.networkLimitEndTime, a.delayEndTime)

@@ -194,7 +194,7 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 		if c.tryStartWrite(now, w, write.Cost) {
 			continue
 		}
-		isGranted := c.waitForGrant(w, write.Cost, batchCost, arrivalTime.Sub(a.origin))
+		isGranted := c.waitForGrant(w, write, batchCost, arrivalTime.Sub(a.origin))
 		waitStartTime := now
 		now = a.getTime()
 		c.noteWait(now, now-waitStartTime)
@@ -240,17 +240,22 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	return nil
 }
 
-// mayWait reports whether a write with cost, which is included in c.cost, still waits for w.
-func (c *Client) mayWait(now time.Duration, w *window, cost int, arrivalTime time.Duration) bool {
+// mayWait reports whether write, whose cost is included in c.cost, still waits for w. A pipelined plain
+// write has no timeout unless w is stalled, because bulk loaders do not resend.
+func (c *Client) mayWait(now time.Duration, w *window, write *Write, arrivalTime time.Duration) bool {
 	c.controller.noteDelayedWrite(now, w)
-	return !c.controller.contention.observeWait(now, now-arrivalTime, c.cost == cost)
+	isIdle := c.cost == write.Cost
+	if write.IsPlain && !isIdle && !w.isStalled(now) {
+		return true
+	}
+	return !c.controller.contention.observeWait(now, now-arrivalTime, isIdle)
 }
 
 // waitForGrant reports whether w has counted the write. It releases the mutex while it waits.
-func (c *Client) waitForGrant(w *window, cost, batchCost int, arrivalTime time.Duration) bool {
-	a := c.controller
+func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTime time.Duration) bool {
+	a, cost := c.controller, write.Cost
 	now := a.getTime()
-	if !c.mayWait(now, w, cost, arrivalTime) {
+	if !c.mayWait(now, w, write, arrivalTime) {
 		return false
 	}
 	waiting := &waiter{client: c, window: w, cost: cost, batchCost: batchCost, granted: make(chan struct{})}
@@ -261,7 +266,7 @@ func (c *Client) waitForGrant(w *window, cost, batchCost int, arrivalTime time.D
 	a.contention.waiterCount++
 	delayedWritesCounter.Inc()
 	w.grantWaiters(now)
-	for !waiting.isGranted && c.mayWait(now, w, cost, arrivalTime) {
+	for !waiting.isGranted && c.mayWait(now, w, write, arrivalTime) {
 		checkDelay := computeCheckDelay(now-arrivalTime, c.cost == cost)
 		a.mutex.Unlock()
 		select {

@@ -107,3 +107,39 @@ func TestKnownIssueClosedGateExemptsAnyCostOfHeavyTransactions(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestPipelinedPlainWritesAreRefusedOnlyByAStalledShard(t *testing.T) {
+	t.Parallel()
+	runNodeModel(t, func(t *testing.T, n *nodeModel) {
+		resource := &resourceModel{shardCount: 4, baseDelay: 5 * time.Millisecond, capacity: 20}
+		load := n.addLoad(resource, "", 8)
+		load.cost, load.isPlain, load.concurrency = 1, true, 80_000
+		if n.runFor(6 * time.Second); load.refusedCount > 0 {
+			t.Errorf("%d refusals with a backlog of 4 s, expected none", load.refusedCount)
+		}
+		resource.capacity, load.concurrency = 0, 0
+		if n.runFor(2 * time.Second); load.refusedCount == 0 {
+			t.Error("no refusal during a stall of 2 s, expected some")
+		}
+	})
+}
+
+type congestedNetwork struct{}
+
+func (congestedNetwork) IsCongested() bool            { return true }
+func (congestedNetwork) CoalesceWrites(time.Duration) {}
+
+func TestCongestionLimitsOnlyANodeWithALowRate(t *testing.T) {
+	t.Parallel()
+	for capacity, isLimitExpected := range map[int]bool{2: true, 30: false} {
+		runNodeModel(t, func(t *testing.T, n *nodeModel) {
+			controller := n.pacer.GetAdmission()
+			controller.SetNetwork(congestedNetwork{})
+			n.addLoad(&resourceModel{shardCount: 30, baseDelay: 5 * time.Millisecond, capacity: capacity}, "", 8).concurrency = 2000
+			n.runFor(time.Second)
+			if isLimited := controller.getTime() < controller.networkLimitEndTime; isLimited != isLimitExpected {
+				t.Errorf("capacity %d/ms: network limit = %t, expected %t", capacity, isLimited, isLimitExpected)
+			}
+		})
+	}
+}

@@ -18,6 +18,8 @@ const (
 type Write struct {
 	// Cost is a result of ComputeWriteCost, or a sum of them.
 	Cost int
+	// IsPlain means that the write is no TXN.
+	IsPlain bool
 	// NodeCount is the size of the cluster.
 	NodeCount   int
 	targets     [maxTargetCount]target

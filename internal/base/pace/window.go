@@ -91,10 +91,14 @@ func (w *window) getLimit(now time.Duration) int {
 	if now < w.pauseEndTime {
 		return 0
 	}
-	if !w.isShared && w.writeCount > 0 && now-w.progressTime > stallTimeout+2*w.baseDelay {
+	if !w.isShared && w.writeCount > 0 && w.isStalled(now) {
 		return min(int(math.Ceil(w.limit)), stalledLimit)
 	}
 	return int(math.Ceil(w.limit))
+}
+
+func (w *window) isStalled(now time.Duration) bool {
+	return now-w.progressTime > stallTimeout+2*w.baseDelay
 }
 
 func (w *window) noteDelayedWrite(now time.Duration) {

@@ -100,10 +100,10 @@ func (c *connection) waitForAdmission(call *call, write *pace.Write, requestCost
 	return err
 }
 
-// waitForCapacity blocks while the pipeline is full. isWrite describes the call that has filled it.
-func (c *connection) waitForCapacity(isWrite bool) {
+// waitForCapacity blocks while the pipeline is full. isTransaction describes the call that has filled it.
+func (c *connection) waitForCapacity(isTransaction bool) {
 	state := &c.admission
-	if isWrite && c.pipeline.isAtMaxDepth() {
+	if isTransaction && c.pipeline.isAtMaxDepth() {
 		state.hasWaited, state.nextError = true, state.client.WaitForPipeline(state.backlogTime, c.pipeline.waitForCapacity)
 		return
 	}
@@ -182,7 +182,7 @@ func (c *call) computeWriteCost() int {
 
 func (s *Server) describeWrite(call *call, cost int) pace.Write {
 	current := s.Membership.GetTopology()
-	write := pace.Write{Cost: cost, NodeCount: len(current.Nodes)}
+	write := pace.Write{Cost: cost, IsPlain: call.kind != callTransaction, NodeCount: len(current.Nodes)}
 	if call.kind != callTransaction {
 		write.AddShard(call.request.Group.Shard(), 0)
 		return write

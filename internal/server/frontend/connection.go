@@ -238,7 +238,7 @@ func (c *connection) enqueue(call *call) {
 			call.setError(err)
 		}
 	}
-	isFull, isStartedWrite := false, call.kind != callLocal && call.isWrite
+	isFull, isTransaction := false, call.kind == callTransaction && call.isWrite
 	if call.kind == callLocal {
 		isFull = c.pipeline.add(call)
 	} else {
@@ -249,7 +249,7 @@ func (c *connection) enqueue(call *call) {
 	}
 	if isFull {
 		c.releaseCopyReservation()
-		c.waitForCapacity(isStartedWrite)
+		c.waitForCapacity(isTransaction)
 	}
 }
 

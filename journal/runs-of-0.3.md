@@ -60,3 +60,14 @@ The loss of SETs is real, and its cause is unknown. Transfers were slow only dir
 
 So admission causes the tail, and my guess at a fix was wrong. On four shared cores, three nodes also resent 43,000 to 62,000 transfers of a closed loop of 8,192 in three of eight runs,
 at a p99 of 2.3 to 2.9 s. 0.2.1 resent none in three. Neither is fixed.
+
+## Transfers after peak SETs
+
+During peak SETs, TCP's statistics on loopback passed for congestion in all of six runs, and a node then keeps the limits of a congested network for 30 s.
+Temporary counters showed that those limits delayed later transfers in five runs. They served 12,000 to 25,000 a second with 512 in flight, the sixth 38,000, and 0.2.1 33,000 to 41,000.
+A node now ignores congestion while it finishes the cost of over 12,500 transfers a second, and for 6 s afterwards. **Only a model has tested that fix.**
+A target delay of 300 ms outside an overload did not help.
+
+In these runs, peak SETs were 86,000 to 89,000 per CPU-second, against 95,000 to 109,000. Admitting and finishing writes took 4 to 8% of the profile, and the command statistics about 1% or less. That is not fixed.
+
+Bulk loaders got `TRYAGAIN` for up to 83% of their SETs, where 0.2.1 slowed them. A pipelined plain write now waits unless its window is stalled.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -84,4 +85,45 @@ func measureCheckpointCost(window string) func(*trial) error {
 			return err
 		})
 	}
+}
+
+// measureRestorePhases restores an idle cluster of nodeCount processes, with 30 shards each, from its checkpoints.
+func measureRestorePhases(nodeCount int) func(*trial) error {
+	return func(t *trial) error {
+		return t.withStillpoint(devcluster.Options{NodeCount: nodeCount, ShardCount: 30 * nodeCount}, clusterclient.Options{}, func(s system) error {
+			if err := t.prepareCheckpoints(s, 250*nodeCount); err != nil {
+				return err
+			}
+			startTime := time.Now()
+			output, err := s.RunAdmin(t.ctx, "restore", "latest", "--replace", "--json")
+			var operation restore.Operation
+			if err := errors.Join(err, json.Unmarshal(output, &operation)); err != nil {
+				return err
+			}
+			t.record("restore_s", time.Since(startTime).Seconds())
+			t.record("staging_s", operation.FenceTime.Sub(operation.StartTime).Seconds())
+			t.record("fenced_s", operation.SwitchTime.Sub(operation.FenceTime).Seconds())
+			t.record("starting_s", operation.EndTime.Sub(operation.SwitchTime).Seconds())
+			t.record("checkpoint_percent", 100*float64(operation.CheckpointReplicaCount)/float64(operation.ShardCount*operation.ReplicaCount))
+			return nil
+		})
+	}
+}
+
+// prepareCheckpoints imports keyCount keys, and takes a snapshot once every node has a checkpoint.
+func (t *trial) prepareCheckpoints(s system, keyCount int) error {
+	err := t.importKeys(s, keyCount, 0)
+	runAdmin := func(arguments ...string) (output []byte) {
+		if err == nil {
+			output, err = s.RunAdmin(t.ctx, arguments...)
+		}
+		return output
+	}
+	runAdmin("snapshot", "settings", "--checkpoint-window", "90s") // It bounds the random delay.
+	for !bytes.Contains(runAdmin("status", "--json"), []byte("earliest_checkpoint_time")) && err == nil {
+		time.Sleep(time.Second)
+	}
+	runAdmin("snapshot", "settings", "--checkpoint-window", "2h")
+	runAdmin("snapshot", "create")
+	return err
 }

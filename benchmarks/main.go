@@ -74,7 +74,8 @@ func main() {
 
 func run(ctx context.Context) (err error) {
 	scenarios := slices.Concat(listSnapshotScenarios(), listPeerScenarios(), listPaymentScenarios(), listWorkloadScenarios(), listFailureScenarios(),
-		listOverloadScenarios(), listPlacementScenarios(), listIsolationScenarios(), listRestoreScenarios(), listLargeDataScenarios(), listMemoryScenarios(), listPlotScenarios())
+		listOverloadScenarios(), listPlacementScenarios(), listIsolationScenarios(), listRestoreScenarios(), listChangeScenarios(),
+		listLargeDataScenarios(), listMemoryScenarios(), listPlotScenarios())
 	if flag.NArg() != 1 {
 		for _, listed := range scenarios {
 			fmt.Println(listed.name)

@@ -42,6 +42,7 @@ func measurePayments(options devcluster.Options, configure func(*workload.Paymen
 		t.record("barrier_p99_ms", float64(report.Writes.Barrier.P99))
 		t.record("max_ms", float64(report.Writes.All.Max))
 		t.record("first_attempts", float64(report.FirstAttemptCount))
+		t.recordSnapshotCosts(report)
 		t.recordThroughput(report)
 		return nil
 	}

@@ -33,6 +33,8 @@ func listRestoreScenarios() []scenario {
 	return []scenario{
 		{"restore/90-shards", measureRestore(smallCluster)},
 		{"restore/in-place", measureRestoreInPlace(smallCluster)},
+		{"restore/50-processes", measureRestorePhases(50)},
+		{"restore/400-processes", measureRestorePhases(400)},
 		{"restore/in-place-1-node", measureRestoreInPlace(devcluster.Options{NodeCount: 1, ShardCount: 90})},
 		{"restore/payments-with-checkpoints", measureCheckpointCost("2h")},
 		{"restore/payments-without-checkpoints", measureCheckpointCost("0")},

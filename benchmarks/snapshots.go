@@ -65,10 +65,20 @@ func (t *trial) recordWindows(report *workload.Report) {
 	}
 	t.record("checked", float64(report.CheckedCount))
 	t.record("attempts", float64(report.AttemptCount))
-	t.record("hold_median_ms", report.MedianHoldMillis)
-	t.record("hold_max_ms", report.MaxHoldMillis)
+	t.recordSnapshotCosts(report)
 	t.record("writes/cpu_s", report.WritesPerServerCPUSecond)
 	t.record("send_lag_p99_ms", float64(report.SendLag.P99))
+}
+
+func (t *trial) recordSnapshotCosts(report *workload.Report) {
+	var maxSeconds float64
+	for _, snapshot := range report.Snapshots {
+		maxSeconds = max(maxSeconds, snapshot.DurationSeconds)
+	}
+	t.record("hold_median_ms", report.MedianHoldMillis)
+	t.record("hold_max_ms", report.MaxHoldMillis)
+	t.record("slowest_snapshot_s", maxSeconds)
+	t.record("backup_lag_p99_s", float64(report.BackupLag.P99)/1e3)
 }
 
 // measureBaseline takes 30 snapshots at 20,000 writes/s, and restores one into a smaller cluster.

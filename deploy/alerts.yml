@@ -143,6 +143,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Writes have been paused for 15 minutes. stillpoint status shows why; stillpoint resume-writes ends the pause."
+      - alert: StillpointSiteFenced
+        expr: max by (job) (stillpoint_site_role{role="FENCED"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has the role FENCED and refuses clients. stillpoint standby status says why."
+      - alert: StillpointStandbyLagging
+        expr: max by (job) (stillpoint_standby_lag_seconds) > 30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby lacks over 30 s of writes, or is still copying. stillpoint standby status says why."
+      - alert: StillpointOtherSiteSilent
+        expr: max by (job) (stillpoint_standby_peer_silence_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The primary and its standby cannot reach each other. The primary stops if it also loses its repository; repair the link, promote or detach."
       - alert: StillpointRecoveryPointTooOld
         expr: |-
           max by (job) (stillpoint_recovery_point_age_seconds)

@@ -360,3 +360,36 @@ tests:
           - exp_labels: {"job": "stillpoint", "severity": "warning"}
             exp_annotations:
               summary: "The loss of one zone would cost some shards their majority. Add nodes in other zones."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_site_role{job="stillpoint",instance="db1",role="FENCED"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointSiteFenced, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSiteFenced
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "The cluster has the role FENCED and refuses clients. stillpoint standby status says why."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_standby_lag_seconds{job="stillpoint",instance="db1"}', values: 1x19 99x20}
+    alert_rule_test:
+      - {alertname: StillpointStandbyLagging, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointStandbyLagging
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "The standby lacks over 30 s of writes, or is still copying. stillpoint standby status says why."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_standby_peer_silence_seconds{job="stillpoint",instance="db1"}', values: 0x19 99x20}
+    alert_rule_test:
+      - {alertname: StillpointOtherSiteSilent, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointOtherSiteSilent
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "The primary and its standby cannot reach each other. The primary stops if it also loses its repository; repair the link, promote or detach."

@@ -160,6 +160,7 @@ Each file records one decision: the problem, the options with their figures, and
 ## Structure of the code
 
 - [Splitting package cluster](cluster-packages.md)
+- [The size of the cluster layer](size-of-the-cluster-layer.md)
 - [Repository is split into types of one package](repository-types.md)
 
 ## Tests and checkers
@@ -173,7 +174,10 @@ Each file records one decision: the problem, the options with their figures, and
 - [Independent promise check](promise-check.md)
 - [Checking the promises in combination](promise-check-combinations.md)
 - [The promise check of the 0.2 release](promise-check-of-0.2.md)
+- [The promise check of the 0.3 release](promise-check-0.3.md)
+- [The scripts of earlier bugs on 0.3](bug-scripts-on-0.3.md)
 - [Test reliability](test-reliability.md)
+- [Finding intermittent test failures](intermittent-tests.md)
 - [Simulating whole nodes](whole-node-simulation.md)
 
 ## Releases and their figures
@@ -187,3 +191,16 @@ Each file records one decision: the problem, the options with their figures, and
 - [The single runs of 373704a](runs-of-0.2.md)
 - [A review of the speed work before 0.2](review-of-0.2.md)
 - [0.3 against 0.2.1](runs-of-0.3.md)
+- [The figures and goals of 0.3.0](release-0.3-figures.md)
+
+## The standby, and the peak of large clusters
+
+- [Checks after a restore from checkpoints](checks-after-a-restore.md)
+- [Transaction messages in datagrams](datagrams.md)
+- [Evidence files and whole write sets](evidence-files.md)
+- [The peak load on 400 servers](peak-on-400-servers.md)
+- [A fast path beside Raft](replication-fast-path.md)
+- [The standby's control plane](standby-control-plane.md)
+- [The data path of a standby](standby-data-path.md)
+- [Checking the standby's promises](standby-promise-check.md)
+- [Many nodes that lack CPU time](starved-nodes.md)

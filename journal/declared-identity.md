@@ -16,7 +16,7 @@ The cause is that a moved node and the clone of a stopped one have the same disk
 | Bind the disk to a machine or volume id | Not built. Reattached volumes and containers change both at an ordinary restart, and VM clones keep both. |
 | Bind it to a name that defaults to the advertised address, and let the operator declare the exceptions | Chosen. It costs one command for a move without a name, and one for each copy. |
 
-`models/identity` has the rules. The correct model passes with 6,776,890 states. Each of its 23 mutants violates the expected assertion, and 4 further
+`models/sites` has the rules. The correct model passes with 6,776,890 states. Each of its 23 mutants violates the expected assertion, and 4 further
 configurations show that the stated exceptions are reachable.
 
 ## Decisions

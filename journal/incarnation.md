@@ -4,7 +4,7 @@
 
 A cluster guessed from addresses, `--join` lists and file times whether it was a copy, and then started a new series. A reboot at new addresses
 looked like a copy, and a volume clone at the same addresses did not. The clone took the series, and its `shard recover` fenced the original.
-Rule 8 of `models/identity/identity.pml` replaces the guess.
+Rule 8 of `models/sites/identity.pml` replaces the guess.
 
 ## When the observation is skipped
 
@@ -33,4 +33,7 @@ Each observation delays backups by 12.5 s, so it runs only if nothing proves it 
 
 Each claim is a commit of the system group, and the coordinator makes its commits one at a time. With syncs of 2 s, the wait for a decision's commit used up
 the 20 s that the repository has for a statement, and one of three restores failed at its safety snapshot. That timeout now starts once the decision is
-durable, and three of three passed, in 189 to 192 s. Committing concurrent updates together would shorten such a restore, and is untried.
+durable, and three of three passed, in 189 to 192 s.
+
+Later builds took over 200 s in three runs, and lost the coordinator in a fourth, on a busy machine, where 0.2.1 took 147 and 151 s: a claim is due every 5 s and its commit takes 4 s, so it came between
+all other commits. Its document has one writer and is not in the topology, so `PutConcurrently` now bypasses that queue. Three runs took 162, 163 and 186 s.

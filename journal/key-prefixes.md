@@ -29,6 +29,8 @@ Four shared cores, alternating runs. The expected cost is one short comparison f
 | Front end alone (`BenchmarkCommand`, depth 256, four prefixes), ns per `GET` | 482, 537, 569 | 560, 585, 629 |
 | The same, `SET` | 523, 816, 857 | 680, 763, 838 |
 | The same, `TXN` | 2,451, 2,816, 2,983 | 2,648, 2,812, 3,073 |
+| CPU µs per `GET` of one server with one replica, `valkey-benchmark -c 8`, the third of three prefixes; median and range of 12 runs on a busy machine | 70.4 (50 to 90) | 71.2 (63 to 82) |
+| The same with pipelines of 64 | 5.74 (5.31 to 6.01) | 5.77 (5.26 to 5.99) |
 
 The best runs differ by 200 ns for a transfer that costs the server about 100 µs. Only `GET` exceeds the noise, with 50 to 80 ns: a tenth of
-the front end's time without a store. A server that only reads was not measured.
+the front end's time without a store. On a whole server, the medians for `GET` differ by 1.2% and 0.6%.

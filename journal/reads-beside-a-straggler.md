@@ -53,3 +53,8 @@ The two rules were not measured apart.
 
 The simulator reaches the followers' answer about 2,800 times in its default seeds, but does not notice a follower that ignores its log. txn
 `TestReadBesideAFrozenParticipant` does.
+
+## A home that is only late
+
+The timeout follows the reader's own shard, so it does not grow if only the home is saturated. A read of a hot key succeeds while the home's queue takes 60 ms, and is refused at 100 ms
+(txn `TestKnownIssueReadOfAHotKeyIsRefusedBesideADelayedHome`). A longer timeout ends that, and breaks P4 beside a frozen node, so it stays.

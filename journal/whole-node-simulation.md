@@ -39,6 +39,13 @@ its repository and shuts down on the old disk. Each seed has a process of its ow
 derives from it which writes must be present, must be absent or may be either. For a recovery that comes from its report, shard by shard. Package
 `history` then checks the state as usual. The keys of earlier rounds must be exactly equal.
 
+**Both sites share one record.** Clients send to the primary and to the standby all the time, so the round's ordinary checks cover whichever answers. A switchover
+records no rewind, and so may lose nothing. A promotion is a rewind to the cut that it reports, from the standby's first answer on. Each action ends with
+the first cluster as a primary without a standby, so later rounds need no second site. A permanent standby would also meet recoveries and rollbacks; that is not built.
+
+**Small clusters send datagrams.** The threshold of 16 nodes is a field of the environment, which two thirds of the seeds set to 1. Datagrams then meet every
+other action at no further cost.
+
 ## What it checks
 
 | Promise | Check |
@@ -52,7 +59,12 @@ derives from it which writes must be present, must be absent or may be either. F
 | Ids | A resend gets the first outcome and changes nothing; a refused id is unused |
 | PARTIAL | Only after a lost majority, and only if a balance or an id disagrees with the journal entries |
 | Feed | Applied to one cut it gives the next, with one line for each transfer |
+| Revert | Each bad key is reverted, and no later write is lost |
 | Copies | A clone takes no write and stores no object; a fork stores no object |
+| Standby | No site answers before a command promotes it, or after its successor has. Each of its own cuts equals the source cut that it names. Of a concurrent promotion and detach, exactly one succeeds. |
+| Datagrams | They resume after faults, and their loss, damage, duplication or delay alone fails no transfer. |
+| `--confirm-repair` | Later cuts are COMPLETE, through faults during the command. |
+| Reading the past | `snapshot serve` gives the cut's keys; `@TIME` and `scheduled@TIME` select each cut; `PREFIXSCAN` keeps its bounds and shows whole transactions. |
 | Liveness | The cluster is healthy within 3 minutes. `node accept-disk` is allowed only after a lost disk or a rollback of all. |
 
 The 2 s of P3 are left to the seeded simulator. `TestEveryCheckCanFail` gives the checks of states a record with each defect.
@@ -70,6 +82,9 @@ Over 700 runs with random actions, while 0.3 was being written:
 | No node served after a power loss, because none started to observe the incarnation. | One disk was lost before | Fixed |
 | A read-only TXN returned half a transfer before `--accept-partial`, in 5 of 68 runs of one seed. | It was in flight when the shards were re-formed | Fixed: 0 of 80 |
 | Two of five accepted copies were quarantined, and a shard lost its majority. | Copies from different instants, of which the others are admitted first | Fixed; one rerun of that seed passed |
+| After a switchover, the former primary went back behind its final cut, to one that its successor had taken as a standby. 4 of 24 runs with faults. | The new primary's first cut is late | Fixed: 0 of 40 |
+| A standby's own cut lacked keys that were due by its own clock, in 1 of about 150 runs. | The cut fell between the end of its first copy and the standby's fence | Fixed: the copy starts with that fence |
+| An acknowledged transfer was half applied ([1570](bugs/1570-redo-of-copies-aborts-a-running-transfer.md)). | Two copied data directories and an empty one | Fixed in three steps: 0 of 500 |
 
 ## Fixed bugs that it finds again
 
@@ -83,6 +98,9 @@ found all five. The times include the build, on four busy cores.
 | 33 and 34: old volumes were confirmed | Not linearizable | 46, 22 |
 | 66: safety snapshots kept expired keys | A key after its time to live | 28, 32 |
 | 602: a pause missed a cut-off majority | A write during the pause | 16, 10 |
+
+The same command breaks eight parts of the standby, of datagrams, of `--confirm-repair` and of reading the past, and expects a failure of each.
+A datagram that was lost for good failed no transfer in those runs, so that mutant shows only because its link never returns to datagrams.
 
 It did not find bug 1 in 100 seeds. No action rolls back the replicas of a shard without the system group, which is the likely reason.
 
@@ -103,7 +121,7 @@ make simulate-nodes NODE_SEEDS=100 NODE_FLAGS='-seed 1000 -coverprofile cover.ou
 | `storage` and below | 3,821 | 81% |
 | `server/frontend` | 2,504 | 64% |
 
-No action uses TLS, signing, encryption, `revert`, a change of repository or `--confirm-repair`. An upgrade starts from this build announcing version 3, not from 0.2.1.
+No action uses TLS, signing, encryption, users or a change of repository. An upgrade starts from this build announcing version 3, not from 0.2.1.
 
 ## Wrong guesses
 
@@ -112,4 +130,6 @@ Each of these first looked like a bug of the product.
 - `status` is still healthy 0.8 s after a disk was emptied. The operator now waits 3 s before it trusts the status.
 - One lost disk was taken for a minority. A restore while one of three nodes is drained starts with two replicas, and warns of that.
 - A cut was PARTIAL although the ledger was whole. The lost part only set and deleted a padding key, so the checksum was right and the checker blind.
+- `TXNSTATUS` gave null for a declined id in one of 150 seeds (5050). A restore had switched, and the checker had not yet recorded that. Replies are now checked at the end of the round.
+- Transfers were declined, and their ids unknown. Clients had reached the second site before `standby start`, when it was an empty primary.
 - The feed had ids without transfers. The check of refused ids had committed them.

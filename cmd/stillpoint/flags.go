@@ -12,10 +12,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
-const passwordVariable = variablePrefix + "PASSWORD"
+const (
+	passwordVariable       = variablePrefix + "PASSWORD"
+	sourcePasswordVariable = variablePrefix + "SOURCE_PASSWORD"
+)
 
 // credentialFlags are the settings with which a command connects to a secured cluster.
 type credentialFlags struct {
+	// prefix starts the name of each flag.
+	prefix                     string
 	caFile, user, passwordFile string
 }
 
@@ -44,13 +49,17 @@ func (f *credentialFlags) loadCredentials() (credentials, error) {
 	}
 	if f.user == "" {
 		if f.passwordFile != "" {
-			return credentials{}, newUsageError("--password-file needs --user")
+			return credentials{}, newUsageError("--%[1]spassword-file needs --%[1]suser", f.prefix)
 		}
 		return result, nil
 	}
-	result.password, err = loadPassword(f.passwordFile, passwordVariable)
+	variable := passwordVariable
+	if f.prefix != "" {
+		variable = sourcePasswordVariable
+	}
+	result.password, err = loadPassword(f.passwordFile, variable)
 	if err == nil && result.password == "" {
-		err = newUsageError("--user needs --password-file or %s", passwordVariable)
+		err = newUsageError("--%[1]suser needs --%[1]spassword-file or %[2]s", f.prefix, variable)
 	}
 	return result, err
 }
@@ -77,10 +86,21 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 	return f
 }
 
+// addSourceAdminFlags adds the flags with which a command connects to a second cluster, the primary.
+func addSourceAdminFlags(command *cobra.Command) *adminFlags {
+	f, flags := &adminFlags{credentialFlags: &credentialFlags{prefix: "source-"}}, command.Flags()
+	flags.StringSliceVar(&f.addresses, "source-admin", nil, "comma-separated admin `addresses` of the primary")
+	flags.StringVar(&f.clusterID, "source-cluster", "", "refuse every primary but the one with this `id`")
+	flags.StringVar(&f.caFile, "source-tls-ca", "", "connect to the primary with TLS, and trust the CA certificate in this `file`")
+	flags.StringVar(&f.user, "source-user", "", "user `name` on the primary")
+	flags.StringVar(&f.passwordFile, "source-password-file", "", "`file` with that user's password (or set "+sourcePasswordVariable+")")
+	return f
+}
+
 // newClient returns a usage error if --admin is missing.
 func (f *adminFlags) newClient() (*admin.Client, error) {
 	if len(f.addresses) == 0 {
-		return nil, newUsageError("--admin is required: give the admin address of any node, such as 127.0.0.1:7002")
+		return nil, newUsageError("--%sadmin is required: give the admin address of any node, such as 127.0.0.1:7002", f.prefix)
 	}
 	loaded, err := f.loadCredentials()
 	if err != nil {
@@ -91,7 +111,7 @@ func (f *adminFlags) newClient() (*admin.Client, error) {
 		return nil, usageError{err}
 	}
 	if client.SendsPasswordInPlaintext() {
-		slog.Warn("the password is sent without TLS; give --tls-ca")
+		slog.Warn("the password is sent without TLS; give --" + f.prefix + "tls-ca")
 	}
 	return client, nil
 }

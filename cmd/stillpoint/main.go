@@ -45,6 +45,7 @@ var groupDescriptions = map[string]string{
 	"snapshot": "Take, inspect and delete snapshots",
 	"shard":    "List and move shards",
 	"node":     "Drain, remove and read nodes",
+	"standby":  "Keep a second site ready, and move the service to it",
 	"user":     "Edit a users file",
 	"upgrade":  "Finish a rolling upgrade",
 	"key":      "Create the keys that sign and encrypt snapshots",

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"io"
+
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
@@ -8,6 +10,10 @@ import (
 )
 
 func init() { registerCommand("node", newNodeForkCommand) }
+
+type forkResult struct {
+	ClusterID string `json:"cluster_id"`
+}
 
 func newNodeForkCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -28,10 +34,11 @@ it on the original: use "stillpoint node adopt" for a node that has moved.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.editDirectory(func(directory *datadir.Directory) error {
 			clusterID, err := identity.Fork(directory, flags.deploymentName, *label)
-			if err == nil {
-				command.PrintErrf("%s now belongs to cluster %s; change the server's --join and --cluster, and start it\n", flags.dataDirectory, clusterID)
+			if err != nil {
+				return err
 			}
-			return err
+			command.PrintErrf("%s now belongs to cluster %s; change the server's --join and --cluster, and start it\n", flags.dataDirectory, clusterID)
+			return printResult(command, forkResult{clusterID}, func(io.Writer) {})
 		})
 	}
 	return command

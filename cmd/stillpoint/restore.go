@@ -64,13 +64,19 @@ After any failure or Ctrl-C before the switch, the cluster keeps its previous co
 }
 
 func runRestore(command *cobra.Command, options restoreOptions) error {
-	request, err := options.buildRequest(command)
+	request, err := options.buildRequest()
 	if err != nil {
 		return err
 	}
 	client, err := options.admin.newClient()
 	if err != nil {
 		return err
+	}
+	if len(options.repository.keyFiles.PublicKeyFiles) > 0 {
+		request, err = options.pinSignedSource(command, client, request)
+		if err != nil {
+			return err
+		}
 	}
 	if _, isTerminal := getTerminal(command.InOrStdin()); isTerminal && request.Replace && !request.DryRun && !options.isConfirmed {
 		request, err = confirmRestore(command, client, request)
@@ -114,7 +120,7 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 	return err
 }
 
-func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Request, err error) {
+func (o restoreOptions) buildRequest() (request restore.Request, err error) {
 	request = o.request
 	if !slices.Contains([]restore.SafetyMode{restore.SafetyAuto, restore.SafetyAlways, restore.SafetyNever}, request.SafetySnapshot) {
 		return request, newUsageError("--safety-snapshot is %q, expected auto, always or never", request.SafetySnapshot)
@@ -128,13 +134,23 @@ func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Re
 			return request, usageError{err}
 		}
 	}
-	if len(o.repository.keyFiles.PublicKeyFiles) > 0 {
-		err = o.repository.withRepository(command, func(source *repository.Repository) error {
-			manifest, err := repository.NewSelector(source).ResolveRestoreSource(command.Context(), request.SnapshotID, request.SourceCluster)
-			request.SnapshotID, request.ManifestHash, request.SkipsSignatureCheck = manifest.ID, manifest.GetLink().Hash, true
-			return err
-		})
+	return request, nil
+}
+
+// pinSignedSource returns request with its source fixed to a manifest that one of the public keys has signed.
+func (o restoreOptions) pinSignedSource(command *cobra.Command, client *admin.Client, request restore.Request) (restore.Request, error) {
+	if o.repository.location == "" {
+		status, err := getClusterStatus(command.Context(), client)
+		if err != nil {
+			return request, err
+		}
+		o.repository.location = status.Repository
 	}
+	err := o.repository.withRepository(command, func(source *repository.Repository) error {
+		manifest, err := repository.NewSelector(source).ResolveRestoreSource(command.Context(), request.SnapshotID, request.SourceCluster)
+		request.SnapshotID, request.ManifestHash, request.SkipsSignatureCheck = manifest.ID, manifest.GetLink().Hash, true
+		return err
+	})
 	return request, err
 }
 

@@ -39,6 +39,9 @@ It reads the repository on demand. Nothing expires, TTL counts from the cut, and
 	_ = command.MarkFlagRequired("client-address")
 	addSecurityFlags(command, &options)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.CertificateFile == "" && options.KeyFile == "" {
+			options.CAFile = "" // An operator's environment has the CA alone, for the commands that call a cluster.
+		}
 		security, err := auth.Open(command.Context(), options, *address)
 		if err != nil {
 			return err

@@ -31,26 +31,40 @@ func AppendUvarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+// AppendLargeUvarint is binary.AppendUvarint, without a loop if value takes nine bytes.
+func AppendLargeUvarint(buffer []byte, value uint64) []byte {
+	lastByte := byte(value >> 56)
+	if lastByte == 0 || lastByte >= 0x80 {
+		return binary.AppendUvarint(buffer, value)
+	}
+	groups := value&0x0fffffff | value<<4&0x0fffffff_00000000
+	groups = groups&0x00003fff_00003fff | groups<<2&0x3fff0000_3fff0000
+	groups = groups&0x007f007f_007f007f | groups<<1&0x7f007f00_7f007f00
+	return append(binary.LittleEndian.AppendUint64(buffer, groups|0x80808080_80808080), lastByte)
+}
+
 // Decoder reads fields from a byte slice. After the first malformed field, every read returns a
 // zero value and Err returns an error that wraps ErrCorrupt or ErrUnknownVersion.
 type Decoder struct {
-	remaining []byte
-	err       error
+	// data[offset:] is unread. Advancing a slice instead would write a pointer for each field.
+	data   []byte
+	offset int
+	err    error
 }
 
 // NewDecoder returns a decoder of data. The slices that it returns alias data.
-func NewDecoder(data []byte) Decoder { return Decoder{remaining: data} }
+func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
 
 // Err returns the first decoding error.
 func (d *Decoder) Err() error { return d.err }
 
 // Len returns the number of unread bytes, which is 0 after an error.
-func (d *Decoder) Len() int { return len(d.remaining) }
+func (d *Decoder) Len() int { return len(d.data) - d.offset }
 
 // Fail records that the named field is malformed, unless an error is already recorded.
 func (d *Decoder) Fail(field string) {
 	if d.err == nil {
-		d.FailWith(fmt.Errorf("malformed %s with %d bytes remaining: %w", field, len(d.remaining), ErrCorrupt))
+		d.FailWith(fmt.Errorf("malformed %s with %d bytes remaining: %w", field, d.Len(), ErrCorrupt))
 	}
 }
 
@@ -70,21 +84,21 @@ func (d *Decoder) ReadFlags(field string, known uint8) uint8 {
 }
 
 // FailWith records err, unless an error is already recorded.
-func (d *Decoder) FailWith(err error) { d.err, d.remaining = cmp.Or(d.err, err), nil }
+func (d *Decoder) FailWith(err error) { *d = Decoder{err: cmp.Or(d.err, err)} }
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
-	if len(d.remaining) > 0 && d.remaining[0] < 0x80 {
-		value := d.remaining[0]
-		d.remaining = d.remaining[1:]
-		return uint64(value)
+	data, offset := d.data, uint(d.offset)
+	if offset < uint(len(data)) && data[offset] < 0x80 {
+		d.offset++
+		return uint64(data[offset])
 	}
-	value, length := binary.Uvarint(d.remaining)
+	value, length := binary.Uvarint(data[offset:])
 	if length <= 0 {
 		d.Fail("integer")
 		return 0
 	}
-	d.remaining = d.remaining[length:]
+	d.offset += length
 	return value
 }
 
@@ -97,7 +111,7 @@ func (d *Decoder) ReadVarint() int64 {
 // ReadCount reads the length of a list whose elements take at least one byte each.
 func (d *Decoder) ReadCount() int {
 	count := d.ReadUvarint()
-	if count > uint64(len(d.remaining)) {
+	if count > uint64(d.Len()) {
 		d.Fail("length")
 		return 0
 	}
@@ -106,12 +120,12 @@ func (d *Decoder) ReadCount() int {
 
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() uint8 {
-	if len(d.remaining) == 0 {
+	if d.Len() == 0 {
 		d.Fail("byte")
 		return 0
 	}
-	value := d.remaining[0]
-	d.remaining = d.remaining[1:]
+	value := d.data[d.offset]
+	d.offset++
 	return value
 }
 
@@ -132,31 +146,30 @@ func (d *Decoder) ReadVersionInRange(format string, oldest, newest uint8) uint8 
 
 // ReadBytes reads a field written by AppendBytes.
 func (d *Decoder) ReadBytes() []byte {
-	if data := d.remaining; len(data) > 0 && int(data[0]) < min(len(data), 0x80) {
-		end := 1 + int(data[0])
-		d.remaining = d.remaining[end:]
-		return data[1:end:end]
+	if data, offset := d.data, d.offset; offset < len(data) && int(data[offset]) < min(len(data)-offset, 0x80) {
+		end := offset + 1 + int(data[offset])
+		d.offset = end
+		return data[offset+1 : end : end]
 	}
 	length := d.ReadCount()
-	value := d.remaining[:length:length]
-	d.remaining = d.remaining[length:]
-	return value
+	d.offset += length
+	return d.data[d.offset-length : d.offset : d.offset]
 }
 
 // ReadRest returns all unread bytes.
 func (d *Decoder) ReadRest() []byte {
-	value := d.remaining
-	d.remaining = nil
+	value := d.data[d.offset:]
+	d.data, d.offset = nil, 0
 	return value
 }
 
 // ReadUint64 reads eight bytes in little-endian order.
 func (d *Decoder) ReadUint64() uint64 {
-	if len(d.remaining) < 8 {
+	if d.Len() < 8 {
 		d.Fail("64-bit integer")
 		return 0
 	}
-	value := binary.LittleEndian.Uint64(d.remaining)
-	d.remaining = d.remaining[8:]
+	value := binary.LittleEndian.Uint64(d.data[d.offset:])
+	d.offset += 8
 	return value
 }

@@ -46,6 +46,19 @@ const (
 
 	// FeatureCheckpoints is the local checkpoints, their setting, and the databases that a restore clones from them.
 	FeatureCheckpoints Feature = 4
+
+	// FeatureDatagrams is the transaction messages in UDP datagrams, and the peer frames that set them up.
+	FeatureDatagrams Feature = 5
+
+	// FeatureCheckpointChecks is the request to read whole checkpoints during staging, the record of the scrub that
+	// follows a restore, and the time before which checkpoints serve no new cut.
+	FeatureCheckpointChecks Feature = 5
+
+	// FeatureWholeWriteSets is the write set with all operations of a transaction, to which its actions and messages refer.
+	FeatureWholeWriteSets Feature = 5
+
+	// FeatureStandby is the role of a cluster, the registration of its standby, and the commands that apply a cut.
+	FeatureStandby Feature = 5
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

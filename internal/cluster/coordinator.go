@@ -37,12 +37,12 @@ func (m *Member) GetCoordinator() *Coordinator {
 
 // beginTerm publishes a claimed term, and starts its tasks.
 func (m *Member) beginTerm(term *system.Coordinator) error {
-	claimant, err := incarnation.NewClaimant(term, m.lease.IsSeparatedFrom)
+	claimant, err := incarnation.NewClaimant(term, m.IsSeparatedFrom)
 	if err != nil {
 		return err
 	}
-	monitor := m.reporter.BeginTerm(term)
-	c := &Coordinator{term, monitor, claimant, m.lease.BeginTerm(term, claimant), reform.Records{Coordinator: term}, membership.NewController(monitor)}
+	monitor := m.Reporter.BeginTerm(term)
+	c := &Coordinator{term, monitor, claimant, m.Holder.BeginTerm(term, claimant), reform.Records{Coordinator: term}, membership.NewController(monitor)}
 	m.coordinator.Store(c)
 	m.Logger.Info("became the coordinator", "term", term.GetTerm())
 	m.Routines.Go(c.controller.ManagePlacement)

@@ -1,13 +1,14 @@
 // Package cluster composes one node's part in the cluster from its subpackages. Each imports only earlier ones:
 //
 //   - placement plans where replicas and leaders belong.
+//   - site defines the roles of a primary and its standby.
 //   - system stores the topology and the documents, distributes the topology, and commits the coordinator's changes.
 //   - health decides which nodes and links work.
 //   - membership adds, drains and removes nodes, and moves replicas.
 //   - identity decides whether a process may act as the node whose data directory it has.
 //   - reform re-forms groups that have lost their majority.
 //   - incarnation decides whether the cluster or a clone of it may change the repository.
-//   - lease stops nodes that have missed a restore or a recovery.
+//   - lease stops nodes that have missed a restore, a recovery or the promotion of a standby.
 //   - reconcile makes the local replicas match the topology.
 //
 // docs/membership.md describes the behaviour.
@@ -39,14 +40,14 @@ import (
 // Member is one node's view of the cluster. The life cycle is Open, Listen, Join, Attach, Start, Close.
 type Member struct {
 	*system.Node
-	gossiper   *system.Gossiper
-	prober     *health.Prober
-	reporter   *health.Reporter
-	joiner     *membership.Joiner
-	guard      *identity.Guard
-	reformer   *reform.Service
-	lease      *lease.Holder
-	reconciler *reconcile.Reconciler
+	*health.Reporter
+	*identity.Guard
+	*lease.Holder
+	*reconcile.Reconciler
+	*reform.Service
+	gossiper *system.Gossiper
+	prober   *health.Prober
+	joiner   *membership.Joiner
 	// readErr is set by deferReadError.
 	readErr error
 
@@ -60,14 +61,14 @@ type Member struct {
 func newMember(node *system.Node) *Member {
 	m := &Member{Node: node, prober: health.NewProber(node), statusSections: make(map[string]StatusSection)}
 	node.ChooseRelay = m.prober.FindRelay
-	m.guard = identity.NewGuard(node)
+	m.Guard = identity.NewGuard(node)
 	m.joiner = membership.NewJoiner(node, m.prober)
-	m.lease = lease.NewHolder(node, m.prober)
-	m.reporter = health.NewReporter(m.prober, m.joiner.RegisterAgain, m.lease.RenewIfExpired)
-	m.gossiper = &system.Gossiper{Node: node, ReportSuspect: m.prober.ReportSuspect, CheckRefusal: m.guard.CheckRefusal}
+	m.Holder = lease.NewHolder(node, m.prober)
+	m.Reporter = health.NewReporter(m.prober, m.joiner.RegisterAgain, m.RenewIfExpired)
+	m.gossiper = &system.Gossiper{Node: node, ReportSuspect: m.prober.ReportSuspect, CheckRefusal: m.CheckRefusal}
 	m.gossiper.VisitRing = membership.NewInviter(m.gossiper).SendDueInvitations
-	m.reconciler = &reconcile.Reconciler{Node: node, CheckMembership: m.guard.CheckMembership}
-	m.reformer = &reform.Service{Node: node, Prober: m.prober, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.reconciler.ListLogs}
+	m.Reconciler = &reconcile.Reconciler{Node: node, CheckMembership: m.Guard.CheckMembership}
+	m.Service = &reform.Service{Node: node, Prober: m.prober, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.ListLogs}
 	return m
 }
 
@@ -92,7 +93,7 @@ func Open(config system.Config) (*Member, error) {
 	}
 	m := newMember(system.NewNode(config, stored, quarantine))
 	if err = identityErr; err == nil {
-		err = m.guard.LoadState()
+		err = m.LoadState()
 	}
 	if err := m.deferReadError(err); err != nil {
 		return nil, err
@@ -123,16 +124,16 @@ func (m *Member) Listen(peers *transport.Transport) {
 	}
 	if current := m.GetTopology(); current != nil {
 		peers.SetIdentity(current.ClusterID, m.GetID())
-		m.Routines.Go(m.reporter.ReportAwaitedNodes)
+		m.Routines.Go(m.ReportAwaitedNodes)
 	}
 	m.joiner.Listen()
 	m.gossiper.Listen()
-	m.guard.Listen()
+	m.Guard.Listen()
 	health.Listen(peers, selectTermPart(m, func(c *Coordinator) *health.Monitor { return c.Monitor }))
-	m.reformer.Listen()
+	m.Service.Listen()
 	incarnation.Listen(m.Node)
 	membership.Listen(peers, selectTermPart(m, func(c *Coordinator) *membership.Controller { return c.controller }))
-	lease.Listen(peers, selectTermPart(m, func(c *Coordinator) *lease.Grantor { return c.Grantor }))
+	m.Holder.Listen(peers, selectTermPart(m, func(c *Coordinator) *lease.Grantor { return c.Grantor }))
 }
 
 // Join blocks until this node belongs to a cluster, through init or through an existing member.
@@ -148,22 +149,22 @@ func (m *Member) Join(ctx context.Context) error {
 func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *storage.Engine) error {
 	m.Host = host
 	m.Engine.Store(engine)
-	return m.guard.CheckDisk(ctx)
+	return m.CheckDisk(ctx)
 }
 
 // Start begins the background work, after the host has started.
 func (m *Member) Start() {
 	m.registerMetrics()
 	m.gossiper.Start()
-	m.reconciler.Start()
-	m.lease.Start()
+	m.Reconciler.Start()
+	m.Holder.Start()
 	m.Routines.Go(func() { incarnation.FollowOwnership(m.Node) })
 	m.Routines.Go(m.prober.WatchLinks)
 	m.Routines.Go(m.prober.WatchReturnedLeaders)
 	m.Routines.Go(func() { m.RunCoordinatorTerms(m.beginTerm) })
 	m.Routines.Go(func() {
 		if m.joiner.RegisterSelf() {
-			m.reporter.SendReports()
+			m.SendReports()
 		}
 	})
 }

@@ -11,24 +11,19 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-// CheckServing returns why this node must not answer clients, or nil.
-func (m *Member) CheckServing() error {
-	return m.lease.CheckLease()
-}
-
 // CheckReady returns nil if every replica of this node has found its leader and can take writes, so that
 // its groups tolerate the stop of another node.
 func (m *Member) CheckReady() error {
-	if err := m.guard.CheckNotWaiting(); err != nil {
+	if err := m.CheckNotWaiting(); err != nil {
 		return err
 	}
 	if !m.gossiper.HasFoundLeaders() {
 		return errors.New("some replicas of this node have not found their leader yet")
 	}
-	if err := m.CheckServing(); err != nil {
+	if err := m.CheckLease(); err != nil {
 		return err
 	}
-	switch problems := m.reporter.MeasureHealth(); {
+	switch problems := m.MeasureHealth(); {
 	case problems.DiskError != "":
 		return fmt.Errorf("the disk of this node does not work: %s", problems.DiskError)
 	case problems.IsDiskFull:

@@ -59,6 +59,8 @@ type Manifest struct {
 	Parent *Manifest `json:"parent,omitempty"`
 
 	// SequenceWriter.Stage sets the remaining fields.
+	// SourceCut is the cut of the primary whose contents a standby had. It needs base.FeatureStandby.
+	SourceCut Link `json:"source_cut,omitzero"`
 
 	// Predecessor is the snapshot that the cluster took before this one. It is zero for KindPoint.
 	Predecessor Link `json:"predecessor,omitzero"`

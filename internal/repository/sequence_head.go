@@ -98,3 +98,8 @@ func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowe
 	}
 	return nil
 }
+
+// ReadStatement returns the statement of a cluster with number.
+func (r *Repository) ReadStatement(ctx context.Context, clusterID string, number uint64) (Statement, error) {
+	return r.readStatement(ctx, clusterID, number)
+}

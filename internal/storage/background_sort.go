@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -34,14 +36,17 @@ func (e *Engine) startSorting() {
 // serveMemtables calls process, after each of wakeups, for the active memtables that are selected. It then wakes
 // next, which may be nil.
 func (e *Engine) serveMemtables(wakeups chan struct{}, isSelected func(*memtable) bool, process func(memtableView), next chan struct{}) {
+	var groups []*Group
 	for syncutil.Sleep(e.lifetime, time.Duration(e.groupCount.Load())*sortDelayPerGroup) == nil {
 		select {
 		case <-e.lifetime.Done():
 			return
 		case <-wakeups:
 		}
-		for _, listed := range e.listByKeyspace() {
-			g := listed.group
+		e.mutex.RLock()
+		groups = slices.AppendSeq(groups[:0], maps.Values(e.groups))
+		e.mutex.RUnlock()
+		for _, g := range groups {
 			g.mutex.Lock()
 			if g.active != nil && isSelected(g.active) {
 				selected := g.active.openView()

@@ -16,7 +16,7 @@ import (
 func formatIDKey(bucket uint32, number int) []byte {
 	key := []byte{0, byte(number % 5), kindID}
 	if bucket > 0 {
-		key[idKindOffset] = kindBucketedID
+		key[kindOffset] = kindBucketedID
 		key = binary.BigEndian.AppendUint32(key, bucket)
 	}
 	return fmt.Append(key, "id", number)

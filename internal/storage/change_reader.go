@@ -54,6 +54,9 @@ func (c *runChanges) Advance() (bool, error) {
 			return false, err
 		}
 		age, err := c.readAge()
+		for ; c.SkippedCount > 0 && err == nil; c.SkippedCount-- {
+			age, err = c.readAge()
+		}
 		if err != nil || age < c.ageLimit {
 			return err == nil, err
 		}
@@ -75,8 +78,8 @@ func (c *runChanges) readAge() (uint64, error) {
 	return age, c.ages.Err()
 }
 
-// readChanges implements the source of Pin.OpenChanges.
-func (v *view) readChanges(ctx context.Context, afterIndex uint64, visit func(base.Record) error) error {
+// readChanges implements the source of Pin.OpenChanges. isFileSkipped is that of pebbleutil.Cursor.
+func (v *view) readChanges(ctx context.Context, afterIndex uint64, isFileSkipped func(first, last []byte) bool, visit func(base.Record) error) error {
 	if !v.references.TryAcquire() {
 		return ErrClosed
 	}
@@ -90,6 +93,7 @@ func (v *view) readChanges(ctx context.Context, afterIndex uint64, visit func(ba
 	for index, run := range slices.Backward(runs) {
 		paths := e.changeFiles.listPaths(run.fileNumbers)
 		records := e.files.NewCursor(paths, v.space.encodeKey(sectionRecords, nil))
+		records.IsFileSkipped = isFileSkipped
 		defer records.Close()
 		if index > 0 || run.ageCount == 0 {
 			cursors = append(cursors, records)

@@ -36,10 +36,15 @@ func (d *database) planCompaction(stacks []pebbleutil.Stack, isPebbleWaiting boo
 	planned, stackGroups := make([]plannedStack, len(stacks)), make([][]*Group, len(stacks))
 	for index, stack := range stacks {
 		planned[index] = plannedStack{runs: stack.Runs, depth: e.computeDepth(stack.Runs)}
+		if isShardLevelRange(stack.FirstKey, stack.LastKey) {
+			// The scans of clients do not read the stack. findOutputEnd must know of its evidence before that leaves.
+			planned[index].isEvidence = isEvidenceRange(stack.FirstKey, stack.LastKey) && sizes[d.number.decodeKeyspace(stack.FirstKey)].hasEvidenceFile
+			continue
+		}
 		for space := d.number.decodeKeyspace(stack.FirstKey); space <= d.number.decodeKeyspace(stack.LastKey); space++ {
 			if group := groups[space]; group != nil {
 				stackGroups[index] = append(stackGroups[index], group)
-				planned[index].bottomLevelBytes += sizes[space].bottomLevelBytes
+				planned[index].bottomLevelBytes += sizes[space].bottomLevelBytes - sizes[space].bottomEvidenceBytes
 				planned[index].scanCount += group.scanCount.Load()
 			}
 		}

@@ -29,6 +29,8 @@ type plannedStack struct {
 	depth int
 	// bottomLevelBytes and scanCount are those of its groups.
 	bottomLevelBytes, scanCount int64
+	// isEvidence means that the stack has only evidence. It is in level 0 because a lower file spans its keys.
+	isEvidence bool
 }
 
 // compactionPlanner makes level 0 size-tiered. Transaction ids and journal keys are written once and are spread over all
@@ -68,6 +70,9 @@ func findMerge(runs []pebbleutil.Run, growth float64) (longest []pebbleutil.Run)
 // planMerge returns the compaction that the stack needs for its own sake.
 func (s plannedStack) planMerge() pebbleutil.Level0Compaction {
 	total := sumRuns(s.runs)
+	if s.isEvidence && !total.IsCompacting {
+		return pebbleutil.Level0Compaction{Runs: s.runs, LeavesLevel0: true}
+	}
 	runs := findMerge(s.runs, minGrowth+float64(s.runs[len(s.runs)-1].FileNumber%(growthSpread+1)))
 	if runs == nil && s.depth >= maxPlannedDepth {
 		runs = findMerge(s.runs, deepGrowth)

@@ -50,6 +50,7 @@ func (l listedGroup) freeze() *groupFlush {
 // write stages all sections of the keyspace.
 func (f *groupFlush) write(files *stagedFiles) error {
 	files.partEnds = files.engine.sizes.Load().byKeyspace[f.space].partEnds
+	files.separatesEvidence = f.frozen.memtable.evidenceBytes >= minEvidenceFileBytes
 	startBytes := files.estimateStoredBytes()
 	firstFileIndex, ages, err := f.writeRecords(files)
 	if err == nil && f.next.hasKeyLists {

@@ -51,7 +51,7 @@ func (n databaseNumber) decodeKeyspace(key []byte) keyspace {
 // The record key of a transaction id is slot(2) | kind(1) | bucket(4, only for kindBucketedID) | id. The
 // filters of sstables depend on that, so it is a stored format.
 const (
-	idKindOffset               = 2
+	kindOffset                 = 2
 	kindID, kindBucketedID     = 0x11, 0x12
 	idOffset, bucketedIDOffset = 3, 7
 )
@@ -59,9 +59,9 @@ const (
 // parseTransactionID returns the id in the record key of a transaction id.
 func parseTransactionID(key []byte) (id []byte, isID bool) {
 	switch {
-	case len(key) >= idOffset && key[idKindOffset] == kindID:
+	case len(key) >= idOffset && key[kindOffset] == kindID:
 		return key[idOffset:], true
-	case len(key) >= bucketedIDOffset && key[idKindOffset] == kindBucketedID:
+	case len(key) >= bucketedIDOffset && key[kindOffset] == kindBucketedID:
 		return key[bucketedIDOffset:], true
 	default:
 		return nil, false

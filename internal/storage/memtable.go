@@ -122,6 +122,8 @@ type memtable struct {
 	freeAddress  address
 	pooledChunks []*[chunkBytes]byte
 	byteCount    int64
+	// evidenceBytes is the size of the values of evidence that putAll has stored.
+	evidenceBytes int
 	// donatedChunk is the large entry of a batch that putAll is storing. It is reused instead of copied.
 	donatedChunk []byte
 	// expiries has the entries of the expiry index that ListDueKeys has not taken.
@@ -257,6 +259,9 @@ func (t *memtable) putVersion(tag uint64, version entry, index uint64, expiryMil
 	}
 	location := t.put(tag, version.getKey(), version.getValue(), version.isTombstone(), index)
 	t.donatedChunk = nil
+	if isEvidenceKey(version.getKey()) {
+		t.evidenceBytes += len(version.getValue())
+	}
 	t.addExpiry(expiryMillis, location)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
@@ -83,12 +84,13 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.CompactionDebtConcurrency = math.MaxUint64 // Pebble counts all of level 0 as debt.
 	// The scans of an export must not start compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID, BitsPerKey: level0FilterBits}
+	options.Levels[0].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID, ExcludesIDs: isShardLevelRange, BitsPerKey: level0FilterBits}
 	options.Levels[1].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID, BitsPerKey: lowerLevelFilterBits}
 	options.Filters = map[string]pebble.FilterPolicy{pebbleutil.UndividedFilterPolicy.Name(): pebbleutil.UndividedFilterPolicy}
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	// A block ends before a record that overflows it, however little it has. Small records then share no block with a large value.
 	options.Levels[0].BlockSizeThreshold = 1
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	options.EnsureDefaults()
 	options.FileCache = pebble.NewFileCache(options.Experimental.FileCacheShards, pebble.FileCacheSize(options.MaxOpenFiles))
 	return options
@@ -107,7 +109,7 @@ func (d *database) newPebbleOptions() *pebble.Options {
 	listener.CompactionBegin, listener.CompactionEnd = d.noteCompactionBegin, d.noteCompactionEnd
 	options.EventListener, options.Experimental.CompactionScheduler = &listener, &d.compactionScheduler
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, e.findFileBoundary(d.number.decodeKeyspace(startKey)).encodeKey(sectionRecords, nil), nil
+		return pebble.SpanPolicy{}, d.findOutputEnd(startKey), nil
 	}
 	return options
 }

@@ -100,6 +100,15 @@ func visitUnlessDone(ctx context.Context, visit func(base.Record) error, record 
 // a Loader received together with later ones. If the change log does not reach back that far, it returns
 // ErrChangeLogGap. So does the source if it finds a damaged file.
 func (p *Pin) OpenChanges(id base.GroupID, afterIndex uint64) (base.Source, error) {
+	return p.openChanges(id, afterIndex, nil)
+}
+
+// OpenDataChanges is OpenChanges for a caller that ignores the evidence of transactions. It omits most of that.
+func (p *Pin) OpenDataChanges(id base.GroupID, afterIndex uint64) (base.Source, error) {
+	return p.openChanges(id, afterIndex, isEvidenceRange)
+}
+
+func (p *Pin) openChanges(id base.GroupID, afterIndex uint64, isFileSkipped func(first, last []byte) bool) (base.Source, error) {
 	state, err := p.findView(id)
 	if err == nil {
 		err = state.checkChangeLogStart(afterIndex)
@@ -108,7 +117,7 @@ func (p *Pin) OpenChanges(id base.GroupID, afterIndex uint64) (base.Source, erro
 		return nil, err
 	}
 	return func(ctx context.Context, visit func(base.Record) error) error {
-		return state.readChanges(ctx, afterIndex, visit)
+		return state.readChanges(ctx, afterIndex, isFileSkipped, visit)
 	}, nil
 }
 

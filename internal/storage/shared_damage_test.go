@@ -73,7 +73,7 @@ func TestScrubFindsDamageInThePartOfAFileThatAnExcisionLeaves(t *testing.T) {
 }
 
 // One checksum covers the index of all groups of a file, and a data block with several small groups.
-func TestKnownIssueDamagedSharedBlockCostsSeveralGroups(t *testing.T) {
+func TestLimitDamagedSharedBlockCostsSeveralGroups(t *testing.T) {
 	t.Parallel()
 	engine, path, layout := createSharedFile(t, 100)
 	flipBit(t, path, int(layout.Index[0].Offset))

@@ -15,6 +15,9 @@ const partBytes = 8 * maxFileBytes
 // keyspaceSize describes the sstables of one keyspace.
 type keyspaceSize struct {
 	byteCount, bottomLevelBytes int64
+	// bottomEvidenceBytes is the part of bottomLevelBytes in files with only evidence. hasEvidenceFile covers all levels.
+	bottomEvidenceBytes int64
+	hasEvidenceFile     bool
 	// partEnds has the last key of each part but the last. No flushed file spans two parts, because its compaction
 	// could then rewrite the whole group at once, for which a nearly full disk has no room.
 	partEnds [][]byte
@@ -74,9 +77,14 @@ func (d *database) addSizes(sizes, previous *storedSizes) error {
 			spaces := d.number.getKeyspaces(&file)
 			shareCount := int64(spaces.last-spaces.first) + 1
 			hasLongKeys := pebbleutil.HasLongKeys(file.TableStats.RawKeySize, file.TableStats.NumEntries)
+			isEvidence := isEvidenceRange(file.Smallest.UserKey, file.Largest.UserKey)
 			for space := spaces.first; space <= spaces.last; space++ {
 				size := sizes.byKeyspace[space]
 				size.byteCount += int64(file.Size) / shareCount
+				size.hasEvidenceFile = size.hasEvidenceFile || isEvidence
+				if level == len(levels)-1 && isEvidence {
+					size.bottomEvidenceBytes += int64(file.Size)
+				}
 				if level == len(levels)-1 {
 					size.bottomLevelBytes += int64(file.Size) / shareCount
 					if size.bottomLevelBytes/partBytes > int64(len(size.partEnds)) && bytes.HasPrefix(file.Largest.UserKey, space.encodeKey(sectionRecords, nil)) {

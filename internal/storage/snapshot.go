@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -145,10 +146,15 @@ func (d *database) noteCompactionEnd(info pebble.CompactionInfo) {
 	syncutil.Wake(e.fileSetWakeups)
 }
 
+// keyBufferPool has empty buffers for the Pebble keys of point reads.
+var keyBufferPool = sync.Pool{New: func() any { return new(make([]byte, 0, 256)) }}
+
 // getRecord returns pebbleutil.LookupUnknown only with an error.
 func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, result pebbleutil.LookupResult, err error) {
 	start := time.Now()
-	key = space.encodeKey(sectionRecords, key)
+	buffer, _ := keyBufferPool.Get().(*[]byte)
+	defer keyBufferPool.Put(buffer)
+	key = space.appendKey(*buffer, sectionRecords, key)
 	value, result = s.getFiles(space).Get(key)
 	if result == pebbleutil.LookupUnknown {
 		releaseMemory := s.engine.files.ReserveReadMemory(s.engine.estimateLargeValueBytes(space))

@@ -57,13 +57,23 @@ type stagedFiles struct {
 	deletionEnd []byte
 	// A file also ends after each of partEnds, which are ascending.
 	partEnds [][]byte
+	// separatesEvidence gives evidence its own files. isEvidenceFile describes the current one.
+	separatesEvidence, isEvidenceFile bool
 	// The current file began when addedBytes was startBytes, and has longKeyBytes of long keys. The files of
 	// longKeySpace have large blocks.
 	startBytes, longKeyBytes int64
 	longKeySpace             keyspace
 }
 
+// selectFileKind ends the current file, unless isEvidenceFile equals isEvidence.
+func (s *stagedFiles) selectFileKind(isEvidence bool) {
+	if isEvidence != s.isEvidenceFile {
+		s.isEvidenceFile, s.endBytes = isEvidence, 0
+	}
+}
+
 func (s *stagedFiles) set(key, value []byte) error {
+	s.selectFileKind(s.separatesEvidence && isEvidenceKey(key[prefixBytes:]) && key[keyspaceBytes] == sectionRecords)
 	if err := s.prepareWriter(key, len(value)); err != nil {
 		return err
 	}
@@ -72,6 +82,7 @@ func (s *stagedFiles) set(key, value []byte) error {
 }
 
 func (s *stagedFiles) delete(key []byte) error {
+	s.selectFileKind(false)
 	if err := s.prepareWriter(key, 0); err != nil {
 		return err
 	}
@@ -80,6 +91,7 @@ func (s *stagedFiles) delete(key []byte) error {
 
 // deleteRange stages the deletion of the keys in [lower, upper) that earlier ingestions added.
 func (s *stagedFiles) deleteRange(lower, upper []byte) error {
+	s.selectFileKind(false)
 	if err := s.prepareWriter(lower, len(upper)); err != nil {
 		return err
 	}
@@ -127,6 +139,9 @@ func (s *stagedFiles) createFile(space keyspace) error {
 	}
 	options, sizes := e.pebbleOptions.MakeWriterOptions(level, e.root.TableFormat()), selectBlockSizes(s.longKeySpace == space)
 	options.BlockSize, options.IndexBlockSize = sizes.DataBytes, sizes.IndexBytes
+	if s.isEvidenceFile {
+		options.BlockSize = evidenceBlockBytes
+	}
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), options)
 	s.startBytes, s.longKeyBytes = s.addedBytes, 0
 	s.boundary, s.endBytes = e.findFileBoundary(space), s.addedBytes+s.fileBytes

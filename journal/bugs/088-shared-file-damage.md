@@ -26,4 +26,4 @@ are repaired as before. That covers an index, a filter and a block that is still
 No fix is possible for an existing file. One checksum covers a block, so after a mismatch no byte of it is trustworthy, and every group with a key in it has lost that key.
 The index of a small file is one such block for all its groups. For new files only a file for each group helps, which was [tried and rejected](132-disks.md).
 
-**Test.** `TestKnownIssueDamagedSharedBlockCostsSeveralGroups`.
+**Test.** `TestLimitDamagedSharedBlockCostsSeveralGroups`.

@@ -12,4 +12,4 @@ The second is the stronger, and is what the code does: `TestFullFollowerIsOffere
   That was not adopted: it would stall writes and shorten the change logs in plain use, to spare copies after a rare fault.
 - All replicas of such a file are repaired, and the node keeps running: [bug-088](088-shared-file-damage.md).
 
-**Test.** `TestKnownIssueDamagedSharedBlockCostsSeveralGroups`.
+**Test.** `TestLimitDamagedSharedBlockCostsSeveralGroups`.

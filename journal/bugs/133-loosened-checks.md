@@ -10,7 +10,7 @@
 | `snapshot scrub` exited with 0 over known damage (63855ae) | It exits with 1, and three tests require that. |
 | No fault entered the undetected window of a rollback | The black-box check has `volume-rollback-without-witnesses`. |
 | Overdue keys were checked only without scans (adce54d) | The scans stay. Commands on due keys are still left out, which is the promise's stated limit. |
-| A restart test starts all nodes before each power loss (e462a1e) | Stays. `TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes` has the former order of kills, and [bug 97](097-intact-majority-waits.md) the proof that no rule can serve then. |
+| A restart test starts all nodes before each power loss (e462a1e) | Stays. `TestLimitMajorityWaitsAfterCrashesAtDifferentTimes` has the former order of kills, and [bug 97](097-intact-majority-waits.md) the proof that no rule can serve then. |
 | The load generator backs off for up to 1 s (e334b8a) | Stays, because docs/clients.md asks that backoff of all clients that share a cluster. The collapse that it hid is [bug 71](071-collapse-after-burst.md), whose tests model such clients. |
 | Transactions that `shard recover` lost are excused (b2652e4) | No partial transaction is excused. One that is lost as a whole after `complete_until` still is, with the reads before the report; the journal of bug 53 shows why no fix can keep it. |
 | A restore test waited for a member that leads (0ff0d3b) | Removed with bug 76. |

@@ -1,4 +1,4 @@
-# Copies from different phases of a restore leave shards unavailable (partly open)
+# Copies from different phases of a restore leave shards unavailable
 
 **Found by** a model that followed earlier testers' leads on `shard recover`.
 
@@ -19,10 +19,10 @@ The guess was that the later copy's topology took the version of that change (bu
 The coordinator now checks that its topology has the change and the redo, and the caller repeats the request otherwise. All 414 runs with that passed, but the checks never fired in the 372 that counted them,
 even with delayed commits. More changes in the later copy's topology did not reproduce it either.
 
-**What stays open.** Seven combinations end in a generation that some copy cannot serve. Only a new read of the snapshot supplies it. `restore --replace` did that in place in all seven, in three of them after the running restore had ended.
+**What stays a limit.** Seven combinations end in a generation that some copy cannot serve. Only a new read of the snapshot supplies it. `restore --replace` did that in place in all seven, in three of them after the running restore had ended.
 Two other changes were rejected on reading, without being built:
 
 - Rolling back every restore at a start from copies would cure the two combinations in the row "Fenced". But a later copy that starts last has erased its old shards, and the rollback would erase its new ones with their acknowledged writes.
 - Returning from a fenced state to `STAGING` would let an earlier, unfenced copy acknowledge writes after the safety snapshot.
 
-**Test.** `TestStartFromCopiesRemovesTheFenceOfALaterRestore`, `TestRemovalOfFencesFailsIfTheTopologyLacksItsNotice`, and `TestKnownIssueEarlierCopyLacksTheShardsOfARestore` for the rest.
+**Test.** `TestStartFromCopiesRemovesTheFenceOfALaterRestore`, `TestRemovalOfFencesFailsIfTheTopologyLacksItsNotice`, and `TestLimitCopiesFromBeforeAndAfterARestoreDoNotServe` for the rest.

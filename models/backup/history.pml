@@ -5,7 +5,7 @@
  *
  * Assertion is_exact: after a cut, the chain equals the log.
  *
- * Mutants that violate it (check.sh runs all of them):
+ * Mutants that violate it (../check.sh runs all of them):
  *   -DINDEX_ONLY    a cut continues a chain whose last index the log has reached
  *   -DREUSED_TERMS  the first leader after a restart takes the stored term plus one
  *   -DTERM_BOUND    a cut continues a chain whose last entry is compacted, if the log has a later term

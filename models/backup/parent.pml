@@ -8,7 +8,7 @@
  *   is_restorable  each listed cut, and the newest one, has its own objects and those of its ancestors
  *   is_reclaimed   after a collection, only such objects and those of the catalog's parent exist
  *
- * Mutants (check.sh runs all of them):
+ * Mutants (../check.sh runs all of them):
  *   -DNO_RETAINED_ANCESTORS   the ancestors of a retained cut are not retained
  *   -DONLY_DIRECT_PARENT      a parent is retained, but not its own parent
  *   -DNO_CATALOG_ROOT         the source of a restore is unprotected between the end of its hold and the first cut

@@ -225,11 +225,14 @@ func TestDemoAuditsTheRestoredCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	result := clustertest.DecodeJSON[struct {
-		KilledNode    int   `json:"killed_node"`
-		TransferCount int   `json:"restored_transfer_count"`
-		AuditedTotal  int64 `json:"audited_total"`
+		KilledNode     int   `json:"killed_node"`
+		TransferCount  int   `json:"restored_transfer_count"`
+		AuditedTotal   int64 `json:"audited_total"`
+		InPlaceRestore struct {
+			CheckpointReplicaCount int `json:"checkpoint_replica_count"`
+		} `json:"in_place_restore"`
 	}](t, output)
-	if result.KilledNode == 0 || result.TransferCount == 0 || result.AuditedTotal != 10_000_000 {
-		t.Fatalf("result = %+v, expected a killed node, transfers and a total of 10,000,000", result)
+	if result.KilledNode == 0 || result.TransferCount == 0 || result.AuditedTotal != 10_000_000 || result.InPlaceRestore.CheckpointReplicaCount == 0 {
+		t.Fatalf("result = %+v, expected a killed node, transfers, a total of 10,000,000 and replicas from checkpoints", result)
 	}
 }

@@ -1,5 +1,5 @@
 // Package formats tests that the current code reads what earlier releases stored. Each directory
-// in testdata was written by generate_test.go with the release that it is named after.
+// in testdata was written by generate_test.go with the build that it is named after.
 package formats
 
 import (

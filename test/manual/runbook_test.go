@@ -142,3 +142,34 @@ func TestLostSite(t *testing.T) {
 	_, err := i.Run(t.Context(), "repository", "delete", heldID, "--force", "--repository", i.Repository, "--signing-key-file", filepath.Join(i.Directory, "keys", "signing.key"))
 	expectFragments(t, fmt.Sprint(err), "litigation")
 }
+
+func TestSiteDrillAndPromotion(t *testing.T) {
+	i := startIncident(t, 1)
+	getSecretPath := func(name string) string { return filepath.Join(i.Directory, "secrets", name) }
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, IsSecured: true, ServerArguments: func(int) []string {
+		return []string{"--identity-file", getSecretPath("encryption.key")}
+	}})
+	standby, secrets := incident{cluster, t, cluster.NewClient()}, filepath.Join(cluster.Directory, "secrets")
+	i.Nodes()[0].Command = append(i.Nodes()[0].Command, "--identity-file", filepath.Join(secrets, "encryption.key"))
+	i.Must(i.Nodes()[0].Restart())
+	i.MustBecomeHealthy()
+	standby.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "1s")
+	standby.MustRunAdmin("standby", "start", "--source-admin", i.Nodes()[0].AdminAddress,
+		"--source-tls-ca", getSecretPath("ca.crt"), "--source-user", i.Credentials.User, "--source-password-file", getSecretPath("password"))
+	flags := fmt.Sprintf("standby=--admin %s --tls-ca %s/ca.crt --password-file %[2]s/password", cluster.Nodes()[0].AdminAddress, secrets)
+
+	i.sendTransfer("pay:1", 100)
+	i.runSection("Site drill", flags)
+	i.sendTransfer("pay:2", 1)
+	i.MustCreateSnapshot()
+	clustertest.WaitUntil(t, func() error {
+		if status := string(standby.MustRunAdmin("standby", "status")); !strings.Contains(status, "FOLLOWING") {
+			return fmt.Errorf("status = %s, expected FOLLOWING", status)
+		}
+		return nil
+	})
+	i.KillNodes()
+	i.runSection("Promote the standby", flags)
+	standby.sendTransfer("pay:1", 100)
+	standby.expectBalances("899", "101")
+}

@@ -124,9 +124,12 @@ func TestForkIsAnotherClusterWithoutARepository(t *testing.T) {
 	t.Parallel()
 	production, series := startProduction(t, 3)
 	fork := production.createFork(3)
-	fork.MustRun("node", "fork", "--data-dir", fork.Nodes()[0].DataDirectory) // A repetition changes nothing.
+	output := fork.MustRun("node", "fork", "--data-dir", fork.Nodes()[0].DataDirectory, "--json") // A repetition changes nothing.
 	modificationTimes := listModificationTimes(t, production.Repository)
 	fork.expectReturn("production")
+	if expectedID := getStatus(t, fork.Cluster).ClusterID; clustertest.DecodeJSON[map[string]string](t, output)["cluster_id"] != expectedID {
+		t.Errorf("node fork printed %s, expected the cluster_id %s", output, expectedID)
+	}
 	fork.writeKeys("test")
 	status := getStatus(t, fork.Cluster)
 	if status.ClusterID == series || status.Repository != "" {

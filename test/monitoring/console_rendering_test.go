@@ -41,7 +41,7 @@ func buildResponses() map[string]string {
 	}
 	const attemptFields = `"start_time": "2028-01-01T00:00:00Z", "coordinator": 1, "shard_count": 16384, "exported_shard_count": 0, "uploaded_bytes": 0`
 	return map[string]string{
-		"/v1/latency":            `{"time": "2028-01-01T00:00:10Z", "sampled_node_count": 16, "points": [], "nodes": [{"id": 26, "has_answered": false}]}`,
+		"/v1/latency":            `{"time": "2028-01-01T00:00:10Z", "sampled_node_count": 16, "points": [], "pauses": [], "nodes": [{"id": 26, "has_answered": false}]}`,
 		"/v1/snapshots/excluded": `[{"id": "corrupt", "cut_time": "2027-12-31T20:30:00.123456789Z", "kind": "scheduled", "uploaded_bytes": 1, "state": "DAMAGED"}]`,
 		"/v1/restore/history":    fmt.Sprintf(`[{"id": 1, "state": "FAILED", "reason": %q, "user": "operator", "request": {}, "snapshot_id": "source", "start_time": "2027-12-31T23:30:00Z"}]`, markup),
 		"/v1/load": `{"mean_cpu_cores": 2, "nodes": [{"id": 7, "cpu_cores": 3.9, "core_count": 4, "is_saturated": true, "writes_per_second": 9000}],

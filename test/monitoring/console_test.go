@@ -70,7 +70,14 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	page.waitUntil(fmt.Sprintf(`getText("#timeline").includes("aborted: node %d") && count("#timeline .reason") === 1`, slow.ID()))
 	page.waitUntil(`count(".node.up") === 6 && count("#error[hidden]") === 1`)
 	page.waitUntil(`getText("#busiest-keys td") === "merchant" && getText("#busiest-users td") === "anonymous" && count("#busiest-nodes tbody tr") === 5`)
+	page.waitUntil(`/Stored size: [1-9][\d.]* [kM]B/.test((document.querySelector("#snapshots a").click(), getText("#timeline")))`)
+	page.click("#latency circle.failed", attempts[index].ID)
 	page.saveScreenshot("console.png")
+
+	slow.Pause()
+	time.Sleep(2500 * time.Millisecond)
+	slow.Resume()
+	page.waitUntil(fmt.Sprintf(`/node %d was frozen for [\d.]+ s/.test(getText("#longest-pause")) && count("#latency path.frozen") > 0`, slow.ID()))
 
 	stopWriters()
 	page.waitUntil(`/in [\d.]+ (s|min|h)/.test(getText("#next-snapshot")) && /from .* UTC/.test(getText("#recovery-window")) && /[MGT]B/.test(getText("#disk"))`)
@@ -104,6 +111,21 @@ func TestConsoleShowsARestoreAndTheMemberThatItWaitsFor(t *testing.T) {
 	running.SetFaultPoints(slow)
 	running.Must(<-result)
 	page.waitUntil(`count("#activity[hidden]") === 1 && getText("#snapshots").includes("safety") && getText("#restores").includes("COMPLETE")`)
+}
+
+func TestConsoleShowsRoleAndLagOfBothSites(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{NodeCount: 1, ShardCount: 2}
+	primary, secondary := clustertest.Start(t, options), clustertest.Start(t, options)
+	primary.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "1s")
+	secondary.MustRunAdmin("standby", "start", "--source-admin", primary.Nodes()[0].AdminAddress)
+	const showsLag = `/\d.*FOLLOWING/s.test(getText("#standby-lag")) && !/undefined|NaN/.test(document.body.innerText)`
+	page := openConsole(t, secondary.Nodes()[0].AdminAddress)
+	page.waitUntil(`getText("#role").includes("STANDBY") && ` + showsLag)
+	page = openConsole(t, primary.Nodes()[0].AdminAddress)
+	page.waitUntil(`getText("#role").includes("PRIMARY") && ` + showsLag)
+	secondary.KillNodes()
+	page.waitUntil(`getText("#role.warning").includes("cannot reach") && count("#standby-lag.warning") === 1`)
 }
 
 func TestConsoleOverTLSShowsHealthAndALostMajority(t *testing.T) {

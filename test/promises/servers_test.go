@@ -91,12 +91,12 @@ func (s *server) waitForFailure() {
 }
 
 // reservePorts returns the first of portCount consecutive free ports below the ephemeral range.
-// As in the other test packages, the lock on a TCP port is the UDP port with the same number.
+// As in the other test packages, the lock on a port is an abstract Unix socket with its number.
 func reservePorts(t *testing.T, portCount int) int {
 	for {
 		first, freeCount := 10000+rand.N(6000), 0
 		for ; freeCount < portCount; freeCount++ {
-			lock, err := net.ListenPacket("udp4", formatAddress(first+freeCount))
+			lock, err := net.Listen("unix", "@stillpoint-port-"+strconv.Itoa(first+freeCount))
 			if err != nil {
 				break
 			}

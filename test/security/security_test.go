@@ -218,6 +218,8 @@ func TestSecuredRestoreIsAuditedAndLeaksNothing(t *testing.T) {
 	expectFailure(t, err, "decryption key")
 	_, err = cluster.RunAdmin(t.Context(), "restore", id, "--replace", "--repository", cluster.Repository, "--public-key", other.getSecretPath("signing.pub"))
 	expectFailure(t, err, "signature")
+	_, err = cluster.RunAdmin(t.Context(), "restore", id, "--replace", "--public-key", other.getSecretPath("signing.pub"))
+	expectFailure(t, err, "signature")
 	cluster.addUsers("snapshot")
 	_, err = cluster.Run(t.Context(), "restore", id, "--replace", "--admin", cluster.Nodes()[0].AdminAddress,
 		"--tls-ca", cluster.getSecretPath("ca.crt"), "--user", "snapshot", "--password-file", cluster.getSecretPath("password"))

@@ -70,6 +70,9 @@ type run struct {
 	isCutDuringRestore bool
 	// hasSeenPartialMark outlasts a repair that is confirmed after the barrier, and that the cut may therefore lack.
 	hasSeenPartialMark bool
+	// gateDeadline is 0 unless the attempt has found the CutGate closed.
+	gateDeadline time.Duration
+	sourceCut    repository.Link
 }
 
 func (r *attemptRunner) getAttempt() *Attempt {
@@ -110,6 +113,8 @@ func (r *attemptRunner) getRunDeadline() time.Duration {
 		return barrier.Never // The retries of the next statement notice when the repository has returned.
 	case r.step == stepIdle:
 		return max(r.retries.nextStartTime, r.points.getPointDeadline(r.chains.areMergesFinished()))
+	case r.step == stepRecording && r.gateDeadline != 0:
+		return r.gateDeadline
 	case r.step == stepBarrier && r.point != nil && hasRequest:
 		return min(r.coordinator.GetDeadline(), r.start.Monotonic+maxPointDelay)
 	case r.step == stepBarrier:
@@ -128,7 +133,7 @@ func (r *attemptRunner) advanceRun() {
 	}
 	// The first statement identifies the repository to the members.
 	if r.step == stepRecording && r.storedVersion >= r.requiredVersion && r.catalog.Head.Number > 0 {
-		r.startBarrier()
+		r.startBarrierBetweenCuts()
 	}
 }
 
@@ -270,10 +275,11 @@ func (r *attemptRunner) decodeExports(pieces []barrier.Piece) ([]repository.Shar
 func (r *attemptRunner) describeCut(shards []repository.Shard, isReplaced, hasChanges bool) *repository.Cut {
 	c, attempt := &r.catalog, r.getAttempt()
 	hasHadRecords := hasChanges || c.hasChain() || c.Window.IsOutdated || !c.Window.LatestTime.IsZero()
-	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && hasHadRecords, FollowsGap: r.points.isAfterGap(attempt.CutTime),
+	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && (hasHadRecords || r.cluster.HasStandby), FollowsGap: r.points.isAfterGap(attempt.CutTime),
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: r.plan.Recipients,
-			MayHavePartialTransactions: r.hasSeenPartialMark, TransactionChecksum: r.coordinator.GetStatus().Checksum, Parent: c.selectParent(shards), Predecessor: c.findLegacyPredecessor()}}
+			MayHavePartialTransactions: r.hasSeenPartialMark, TransactionChecksum: r.coordinator.GetStatus().Checksum, Parent: c.selectParent(shards), Predecessor: c.findLegacyPredecessor(),
+			SourceCut: r.sourceCut}}
 	cut.Manifest.MayHavePartialTransactions = cut.Manifest.IsPartial() // Readers of release 0.2 know only this field.
 	for _, request := range c.Requests {
 		switch {

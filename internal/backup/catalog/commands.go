@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -213,6 +214,13 @@ func (m *Manager) RepairSnapshot(now Clock, manifest repository.Manifest) []Acti
 // RecordScrub stores the progress of the scrub.
 func (m *Manager) RecordScrub(now Clock, state ScrubState) []Action {
 	m.now, m.catalog.Scrub = now, state
+	m.markChanged()
+	return m.advance()
+}
+
+// RecordParentScrub sets Header.ScrubbedGeneration.
+func (m *Manager) RecordParentScrub(now Clock, generation base.Generation) []Action {
+	m.now, m.catalog.ScrubbedGeneration = now, generation
 	m.markChanged()
 	return m.advance()
 }

@@ -51,6 +51,8 @@ type Cluster struct {
 	IsRecovering bool
 	// MayHavePartialTransactions is copied to the manifest of each cut.
 	MayHavePartialTransactions bool
+	// HasStandby publishes every recovery point, even without changes, because the standby measures its lag by them.
+	HasStandby bool
 	// Checksum is the mode of the attempts that start now.
 	Checksum barrier.ChecksumMode
 	// ListReplicas returns the nodes that store a shard.
@@ -83,6 +85,8 @@ type Config struct {
 	NewUploadID func(series string, number uint64) string
 	NewSeries   func() string
 	GetCluster  func() Cluster
+	// ReadCutGate may be nil. Call Tick when the gate opens.
+	ReadCutGate func() CutGate
 	// MaxAttemptBytes is what one member exports in an attempt. Merges upload anything more beforehand,
 	// so that no pin lasts long and a failure repeats little.
 	MaxAttemptBytes int64

@@ -113,7 +113,7 @@ func (p *pointSchedule) isIdlePointDue(cut *repository.Manifest) bool {
 	c := &p.catalog
 	isOutdated := c.Window.IsOutdated || c.Window.IsPartial != cut.IsPartial()
 	// The tolerance keeps the point from missing its minute by the jitter of the cut time.
-	return isOutdated || cut.CutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second
+	return isOutdated || p.cluster.HasStandby || cut.CutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second
 }
 
 // coverWindow records that nothing had changed by cutTime.

@@ -204,7 +204,7 @@ func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned R
 		}
 	}
 	if result.AfterIndex > 0 {
-		source, err = pin.OpenChanges(group, result.AfterIndex)
+		source, err = pin.OpenDataChanges(group, result.AfterIndex)
 		if result.InheritsBase() {
 			source = addHeader(source, pin.OpenState(group))
 		}

@@ -86,3 +86,18 @@ func TestOnlyAShardWithoutARunningOriginalIsCopied(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiedShardMayHaveServedOnARunningNodeWithoutAMarker(t *testing.T) {
+	editor := topology.New("test", 3, "")
+	for id := range base.NodeID(4) {
+		editor.Nodes = append(editor.Nodes, &topology.Node{ID: id + 1, IsDown: id == 2})
+	}
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3}, {1, 2, 4}}})
+	states := markerStates{1: {LastNodeID: 3}, 2: {LastNodeID: 3}}
+	if states.mayHaveServed(editor.Topology, []base.ShardID{1}) {
+		t.Error("shard 1 has only copies and a node that is down, so it has been silent")
+	}
+	if !states.mayHaveServed(editor.Topology, []base.ShardID{1, 2}) {
+		t.Error("node 4 has no marker, and may have led shard 2")
+	}
+}

@@ -76,7 +76,7 @@ func (r *redoRun) selectLostAttempts(attempts []*redoAttempt, plan *redoPlan) (s
 
 // wouldOverwrite reports whether the part of shard in an encoded record.WriteSet does more to a key in records than increment it.
 func wouldOverwrite(records record.Getter, shard base.ShardID, writeSet []byte) (bool, error) {
-	set, err := record.DecodeWriteSet(writeSet)
+	set, err := kv.DecodeWriteSet(writeSet)
 	part := set.FindPart(shard)
 	if err != nil || part == nil || len(part.Writes) == 0 {
 		return false, err

@@ -197,10 +197,10 @@ func (r *redoRun) addCommits(commits []loggedAttempt) (err error) {
 			logged.omitLargeWrites()
 		}
 		attempt := r.getOrAddAttempt(logged)
-		if attempt.set.Parts != nil && len(logged.WriteSet) <= len(attempt.WriteSet) {
+		if attempt.set.Parts != nil && !logged.hasMoreWritesThan(&attempt.loggedAttempt) {
 			continue // A shard that is short of disk space omits the writes.
 		}
-		if attempt.set, err = record.DecodeWriteSet(logged.WriteSet); err != nil {
+		if attempt.set, err = kv.DecodeWriteSet(logged.WriteSet); err != nil {
 			return err
 		}
 		r.freeBytes -= len(logged.WriteSet) - len(attempt.WriteSet)

@@ -107,6 +107,9 @@ func (s *Service) endRedo(coordinator *cluster.Coordinator, pending topology.Pen
 
 // runRedo completes the transactions of pending.Shards.
 func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
+	if earliest := s.earliestRedoTime.Load(); earliest != nil && time.Now().Before(*earliest) {
+		return nil
+	}
 	report, err := loadReport(coordinator) // It is at least as new as pending.
 	if isLateRedo(pending) {
 		var cancel context.CancelFunc

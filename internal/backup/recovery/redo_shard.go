@@ -91,6 +91,11 @@ type loggedAttempt struct {
 
 func (a *loggedAttempt) measureBytes() int { return attemptOverheadBytes + len(a.ID) + len(a.WriteSet) }
 
+// hasMoreWritesThan compares two copies of a write set. A whole one has all writes, but no digest, and so can be the shorter.
+func (a *loggedAttempt) hasMoreWritesThan(other *loggedAttempt) bool {
+	return !record.IsWholeWriteSet(other.WriteSet) && (record.IsWholeWriteSet(a.WriteSet) || len(a.WriteSet) > len(other.WriteSet))
+}
+
 func (a *loggedAttempt) omitLargeWrites() {
 	if len(a.WriteSet) > attemptOverheadBytes {
 		a.WriteSet = kv.OmitWrites(a.WriteSet, 0)

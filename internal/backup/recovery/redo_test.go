@@ -607,6 +607,21 @@ func TestRedoChargesAWriteSetThatReplacesOneWithoutWrites(t *testing.T) {
 	}
 }
 
+func TestRedoPrefersAWholeWriteSetToALongerOneWithoutWrites(t *testing.T) {
+	operations := kv.AppendTransactionOperation(nil, &kv.Operation{Code: kv.CodeSet, Key: []byte("a")}, 0)
+	whole := record.AppendWriteSet(nil, &record.WriteSet{IsWhole: true, Parts: []record.WriteSetPart{{Shard: 1, Writes: operations}}})
+	omitted := kv.OmitWrites(whole, 0)
+	if len(omitted) <= len(whole) {
+		t.Fatalf("the copy without writes has %d bytes, expected more than the %d of the whole one", len(omitted), len(whole))
+	}
+	for _, copies := range [][]loggedAttempt{{{WriteSet: omitted}, {WriteSet: whole}}, {{WriteSet: whole}, {WriteSet: omitted}}} {
+		run := redoRun{suspectSearch: &newRedoCluster(t, 0).search, freeBytes: 1 << 20, attempts: map[attemptID]*redoAttempt{}, maxSequences: map[base.NodeID]uint64{}}
+		if err := run.addCommits(copies); err != nil || run.attempts[attemptID{}].set.Parts[0].OmitsWrites {
+			t.Errorf("write set = %+v, error = %v, expected one with its writes", run.attempts[attemptID{}].set, err)
+		}
+	}
+}
+
 // One of the three participants has no write set, and is the only one to vote.
 func TestAbsentWideTransactionIsNotListed(t *testing.T) {
 	for _, lostIDs := range [][2]base.ShardID{{2, 3}, {2, 4}, {3, 4}} {

@@ -5,10 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -42,18 +40,12 @@ func (s *Service) handleShareRequest(_ context.Context, request shareRequest) (u
 			return 0, err
 		}
 	}
-	numbers := make([]uint64, len(request.Shards))
-	var commands errgroup.Group
-	for index, shard := range request.Shards {
-		commands.Go(func() error {
-			share := record.ComputeShare(request.Total, request.Number, shard, s.getShardCount())
-			result, err := s.Store.Execute(base.NewGroupID(request.Generation, shard), kv.EncodeShareCommand(request.Number, share))
-			numbers[index] = result.Number
-			return err
-		})
-	}
-	err := commands.Wait()
-	return slices.Max(append(numbers, 0)), err
+	numbers, errs := syncutil.CallConcurrently(request.Shards, func(shard base.ShardID) (uint64, error) {
+		share := record.ComputeShare(request.Total, request.Number, shard, s.getShardCount())
+		result, err := s.Store.Execute(base.NewGroupID(request.Generation, shard), kv.EncodeShareCommand(request.Number, share))
+		return result.Number, err
+	})
+	return slices.Max(append(numbers, 0)), cmp.Or(errs...)
 }
 
 // addShares adds total to the checksum. Every shard gets a share, so a shard that falls back to an earlier state shows.
@@ -111,21 +103,13 @@ func (s *Service) sendShares(ctx context.Context, coordinator *cluster.Coordinat
 		for shard, leader := range listLeaders(coordinator) {
 			shardsByNode[leader] = append(shardsByNode[leader], shard)
 		}
-		var mutex sync.Mutex
-		var calls errgroup.Group
-		for node, shards := range shardsByNode {
-			calls.Go(func() error {
-				if node == 0 {
-					return fmt.Errorf("shard %d has no leader", shards[0])
-				}
-				number, err := shareMethod.Call(ctx, s.Transport, node, shareRequest{request.Generation, shards, request.Total, request.Number})
-				mutex.Lock()
-				defer mutex.Unlock()
-				lastNumber = max(lastNumber, number)
-				return err
-			})
-		}
-		if err = calls.Wait(); err == nil || syncutil.Sleep(ctx, pollInterval) != nil {
+		numbers, errs := syncutil.CallConcurrently(slices.Collect(maps.Keys(shardsByNode)), func(node base.NodeID) (uint64, error) {
+			if node == 0 {
+				return 0, fmt.Errorf("shard %d has no leader", shardsByNode[node][0])
+			}
+			return shareMethod.Call(ctx, s.Transport, node, shareRequest{request.Generation, shardsByNode[node], request.Total, request.Number})
+		})
+		if lastNumber, err = slices.Max(append(numbers, lastNumber)), cmp.Or(errs...); err == nil || syncutil.Sleep(ctx, pollInterval) != nil {
 			return lastNumber, err
 		}
 	}

@@ -88,6 +88,8 @@ type Service struct {
 	isCheckRequested atomic.Bool
 	checkRequests    syncutil.Notifier
 	roundFailure     atomic.Pointer[roundFailure]
+	// earliestRedoTime, unless nil, is when the attempts of copied shards that may have served are abandoned.
+	earliestRedoTime atomic.Pointer[time.Time]
 }
 
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -439,6 +441,7 @@ func (r Report) listSources() (ids []string) {
 }
 
 func (s *Service) runCoordinator(ctx context.Context, coordinator *cluster.Coordinator) {
+	s.delayInheritedRedo(coordinator)
 	for ctx.Err() == nil {
 		changed := s.changes.Changes()
 		stepContext, cancel := context.WithCancel(ctx)

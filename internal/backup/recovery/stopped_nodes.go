@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -28,19 +28,10 @@ func (s *Service) listSilentNodes(ctx context.Context, current *topology.Topolog
 		}
 		return !errors.Is(err, syscall.ECONNREFUSED)
 	}
-	silentIDs := make([]base.NodeID, len(ids))
-	var probes sync.WaitGroup
-	for index, id := range ids {
-		if node := current.GetNode(id); node != nil && node.Mode != topology.ModeLost {
-			probes.Go(func() {
-				if slices.ContainsFunc([]string{node.PeerAddress, node.ClientAddress, node.AdminAddress}, mayHaveListener) {
-					silentIDs[index] = id
-				}
-			})
-		}
-	}
-	probes.Wait()
-	return slices.DeleteFunc(silentIDs, func(id base.NodeID) bool { return id == 0 })
+	return syncutil.FilterConcurrently(ids, func(id base.NodeID) bool {
+		node := current.GetNode(id)
+		return node != nil && node.Mode != topology.ModeLost && slices.ContainsFunc([]string{node.PeerAddress, node.ClientAddress, node.AdminAddress}, mayHaveListener)
+	})
 }
 
 // ListUnnamedNodes returns those of r.SilentNodes that stoppedNodes lacks.

@@ -110,6 +110,8 @@ type Operation struct {
 	// Generation is the generation that is staged. It is 0 in a dry run.
 	Generation       base.Generation `json:"generation,omitempty"`
 	SafetySnapshotID string          `json:"safety_snapshot_id,omitempty"`
+	// IsStandbyCopy makes the restored shards start fenced. It needs base.FeatureStandby.
+	IsStandbyCopy bool `json:"is_standby_copy,omitempty"`
 	// IsResumed is set if the operation continues with the shards that a failed one staged.
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// IsResumable is set on a failed operation whose staged shards were kept for a repetition.
@@ -137,13 +139,16 @@ type Salvage struct {
 	MissingShardCount int `json:"missing_shard_count"`
 }
 
+// UnknownKeyCount is a value of Progress.KeyCount.
+const UnknownKeyCount = -1
+
 // Progress measures staging.
 type Progress struct {
 	// StagedPercent is the share of the slots that are staged, over all replicas.
 	StagedPercent int `json:"staged_percent"`
 	// StagedBytes is the size of the staged records, over all replicas.
 	StagedBytes int64 `json:"staged_bytes"`
-	// KeyCount counts the staged keys of one copy, except in UncountedShardCount large shards that came from a checkpoint.
+	// KeyCount counts the staged keys of one copy. It is UnknownKeyCount if UncountedShardCount shards came from a checkpoint unread.
 	KeyCount            int64 `json:"key_count"`
 	UncountedShardCount int64 `json:"uncounted_shard_count,omitempty"`
 	// RepositoryReadBytes is what all nodes have read for staging.

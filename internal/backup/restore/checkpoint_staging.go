@@ -22,7 +22,9 @@ const (
 	// patchWriterBytes approximates the memory of a storage.ReplicaPatch.
 	patchWriterBytes = 2 << 20
 	// A node reads its cloned replicas once, to count their keys and check their files, if they have at most maxCountedBytes.
-	maxCountedBytes = 32 << 20
+	// The engine scrubs larger ones after the switch, and peers repair them, which needs minRepairableReplicaCount replicas.
+	maxCountedBytes           = 32 << 20
+	minRepairableReplicaCount = 3
 )
 
 // cloneCheckpoint stages as many of the job's shards as it can from a local checkpoint, and returns the updated storedGroups.
@@ -121,8 +123,7 @@ func (j *stagingJob) writePatch(ctx context.Context, shard base.ShardID, granted
 	if j.lacksSpace() {
 		return errNoSpace
 	}
-	start, end := base.GetSlotRange(shard, j.request.ShardCount)
-	err := visitHeader(ctx, j.checkpoint.snapshot, start, end, j.request.ComputeShare(shard), func(_, header []byte) error {
+	err := j.request.visitHeader(ctx, j.checkpoint.snapshot, shard, func(_, header []byte) error {
 		return j.checkpoint.deltas[shard].WritePatch(ctx, header, grantedIDs, patch)
 	})
 	if err := errors.Join(err, fault.Inject("restore.member.read")); err != nil {
@@ -137,23 +138,43 @@ func (j *stagingJob) addClonedShards(ctx context.Context, cloned []base.ShardID)
 	for _, shard := range cloned {
 		storedBytes += j.service.Engine.EstimateGroupBytes(base.NewGroupID(j.request.Generation, shard))
 	}
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, assigned := range j.request.Shards {
 		if !slices.Contains(cloned, assigned.ID) {
 			continue
 		}
-		shard, counts := j.newStagedShard(assigned), StagingCounts{ClonedCount: 1}
-		if storedBytes > maxCountedBytes {
-			counts.SlotCount, counts.ByteCount = int64(shard.end-shard.start), j.service.Engine.EstimateGroupBytes(shard.group)
-			if shard.countsKeys {
-				counts.UncountedShardCount = 1
+		workers.Go(func() error {
+			shard := j.newStagedShard(assigned)
+			err := shard.countClone(ctx, storedBytes <= maxCountedBytes || j.request.ReadsWholeCheckpoint)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				damaged = append(damaged, shard.group)
+			} else {
+				j.clonedShards = append(j.clonedShards, assigned.ID)
 			}
-		} else if err := shard.runAttempt(func() error { return shard.recountGroup(ctx, nil) }); err != nil {
-			j.service.Logger.Warn("a cloned shard is unreadable, and is staged again", "group", shard.group.String(), "error", err.Error())
-			damaged = append(damaged, shard.group)
-			continue
-		}
-		shard.addCounts(counts)
-		j.clonedShards = append(j.clonedShards, assigned.ID)
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		j.service.Logger.Warn("cloned shards are unreadable, and are staged again", "shard_count", len(damaged), "error", err.Error())
 	}
 	return damaged
+}
+
+// countClone adds a cloned shard to the counts, unless it fails.
+func (s *stagedShard) countClone(ctx context.Context, readsRecords bool) error {
+	counts := StagingCounts{ClonedCount: 1}
+	if !readsRecords {
+		counts.SlotCount, counts.ByteCount = int64(s.end-s.start), s.job.service.Engine.EstimateGroupBytes(s.group)
+		if s.countsKeys {
+			counts.UncountedShardCount = 1
+		}
+	} else if err := s.runAttempt(func() error { return s.recountGroup(ctx, nil) }); err != nil {
+		return err
+	}
+	s.addCounts(counts)
+	return nil
 }

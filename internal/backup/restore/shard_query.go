@@ -203,6 +203,9 @@ func (c *Core) applyAction(request ShardQueryRequest, replica multiraft.ReplicaS
 	case actionInspect, actionPing:
 	}
 	hasKeys, err = c.findKey(replica.Group)
+	if errors.Is(err, kv.ErrLoading) {
+		hasKeys, err = false, nil // The shards of a standby are always fenced, and have no clients.
+	}
 	if err != nil {
 		return false, err
 	}

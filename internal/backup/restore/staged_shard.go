@@ -113,7 +113,7 @@ func (s *stagedShard) readParts(ctx context.Context, loader *storage.Loader) err
 func (s *stagedShard) readPart(ctx context.Context, start, end base.Slot, part *storage.LoaderPart) error {
 	stream := startRecordStream(ctx, func(visit func(recordKey, value []byte) error) (err error) {
 		if start == s.start {
-			err = visitHeader(ctx, s.job.snapshot, s.start, s.end, s.job.request.ComputeShare(s.group.Shard()), visit)
+			err = s.job.request.visitHeader(ctx, s.job.snapshot, s.group.Shard(), visit)
 		}
 		if err == nil {
 			err = s.job.snapshot.ScanRecords(ctx, start, end, visit)

@@ -32,6 +32,8 @@ type StageRequest struct {
 	Shards       []AssignedShard
 	// IsPaced is set if the cluster has keys, and so clients whose latency matters.
 	IsPaced bool
+	// IsFenced is Operation.IsStandbyCopy.
+	IsFenced bool `json:",omitempty"`
 	// Revision is that of the placement from which Shards is taken.
 	Revision int `json:",omitempty"`
 	// TransactionChecksum is that of the Plan.
@@ -39,6 +41,8 @@ type StageRequest struct {
 	// UsesCheckpoints is that of the Plan. The job then waits for GrantedIDs, the listed ids whose homes are Shards.
 	UsesCheckpoints bool    `json:",omitempty"`
 	GrantedIDs      *IDList `json:",omitempty"`
+	// ReadsWholeCheckpoint is set if the shards have too few replicas to repair damage that is found after the switch.
+	ReadsWholeCheckpoint bool `json:",omitempty"`
 }
 
 // StagingCounts measures what a node has staged. KeyCount and UncountedShardCount cover only the shards without a Source.

@@ -64,15 +64,16 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 		return Progress{}, err
 	}
 	var mutex sync.Mutex
-	var slotCount int64
+	var slotCount, keyCount int64
 	var progress Progress
 	shardsByNode, responses := listShardsByNode(layout), map[base.NodeID]StageResponse{}
 	grants := newGrantCollector(slices.Collect(maps.Keys(shardsByNode)))
 	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
 		request := StageRequest{
-			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
+			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys, IsFenced: operation.IsStandbyCopy,
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: revision,
 			TransactionChecksum: operation.TransactionChecksum, UsesCheckpoints: operation.UsesCheckpoints,
+			ReadsWholeCheckpoint: operation.ReplicaCount < minRepairableReplicaCount && c.term.GetTopology().ClusterVersion.Supports(base.FeatureCheckpointChecks),
 		}
 		var staged StageResponse
 		err := c.followStaging(ctx, node, request, grants, func(response StageResponse) {
@@ -83,8 +84,12 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 			last := responses[node]
 			slotCount += response.SlotCount - last.SlotCount
 			progress.StagedBytes += response.ByteCount - last.ByteCount
-			progress.KeyCount += response.KeyCount - last.KeyCount
+			keyCount += response.KeyCount - last.KeyCount
 			progress.UncountedShardCount += response.UncountedShardCount - last.UncountedShardCount
+			progress.KeyCount = keyCount
+			if progress.UncountedShardCount > 0 {
+				progress.KeyCount = UnknownKeyCount
+			}
 			progress.RepositoryReadBytes += response.ReadBytes - last.ReadBytes
 			progress.CheckpointReplicaCount += response.ClonedCount - last.ClonedCount
 			progress.StagedPercent = int(100 * slotCount / int64(base.SlotCount*operation.ReplicaCount))

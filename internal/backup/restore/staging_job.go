@@ -199,13 +199,14 @@ func (j *stagingJob) retryRead(ctx context.Context, id base.ShardID, read func()
 // scanFunc visits the records of one slot range in ascending order.
 type scanFunc func(visit func(recordKey, value []byte) error) error
 
-// visitHeader visits the header record of the shard that has the slots [start, end).
-func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end base.Slot, share record.Checksum, visit func(recordKey, value []byte) error) error {
+// visitHeader visits the header record of the shard id.
+func (r StageRequest) visitHeader(ctx context.Context, snapshot *contents.Snapshot, id base.ShardID, visit func(recordKey, value []byte) error) error {
+	start, end := base.GetSlotRange(id, r.ShardCount)
 	header, err := snapshot.GetHeader(ctx, start, end)
 	if err != nil {
 		return err
 	}
-	restored := record.Header{TransactionSum: share}
+	restored := record.Header{TransactionSum: r.ComputeShare(id), IsFenced: r.IsFenced}
 	restored.AddRestoreSource(header)
 	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, restored))
 }

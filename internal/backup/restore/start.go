@@ -44,6 +44,10 @@ func (s *storedState) putRequest(request storedRequest) {
 
 // HandleStart answers StartRoute.
 func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operation, error) {
+	return c.startOperation(ctx, request, admin.GetUserName(ctx), false)
+}
+
+func (c *Coordinator) startOperation(ctx context.Context, request Request, user string, isStandbyCopy bool) (Operation, error) {
 	if err := request.normalize(c.term.GetTopology().RepositoryURL); err != nil {
 		return Operation{}, err
 	}
@@ -56,7 +60,7 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 	if operationID != 0 {
 		return c.findOperation(ctx, Selector{ID: operationID})
 	}
-	operation := Operation{State: StateStaging, User: admin.GetUserName(ctx), Request: request, StartTime: c.GetWallTime()}
+	operation := Operation{State: StateStaging, User: user, Request: request, StartTime: c.GetWallTime(), IsStandbyCopy: isStandbyCopy}
 	var planned storedPlacement
 	operation.Plan, planned, err = c.planRestore(ctx, request)
 	if err != nil && ctx.Err() == nil {
@@ -78,6 +82,9 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 				return err
 			}
 			change.update.Replacement = &system.Replacement{IsRunning: true}
+			if !isStandbyCopy {
+				change.update.CheckTopology = CheckRole
+			}
 		}
 		change.putRequest(storedRequest{ID: request.RequestID, OperationID: operation.ID})
 		change.Operations = append(change.Operations[max(0, len(change.Operations)+1-historyLength):], operation)
@@ -129,7 +136,7 @@ func (c *Coordinator) forgetRefusedStart(requestID string) error {
 func (c *Coordinator) assignGeneration(change *stateChange, operation *Operation, planned *storedPlacement) error {
 	layout := &planned.Layout
 	retained := change.Retained
-	operation.IsResumed = retained != nil && retained.stagesSameRecords(operation.Plan) &&
+	operation.IsResumed = retained != nil && retained.stagesSameRecords(operation.Plan) && retained.IsStandbyCopy == operation.IsStandbyCopy &&
 		retained.Generation >= layout.Generation && retained.Generation > change.notice.AbandonedGeneration
 	if operation.IsResumed {
 		staged, err := c.loadPlacement(retainedKey)

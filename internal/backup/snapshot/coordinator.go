@@ -58,6 +58,8 @@ type coordinator struct {
 	// isPresenceCheckSlow is set if listing the packs of a cut exceeds maxPresenceCheckDuration.
 	isPresenceCheckSlow atomic.Bool
 	damageTimes         damageTimes
+	// splitRuns is the last result of findUnflaggedPoints. It needs mutex.
+	splitRuns []repository.Run
 	// nodesWithoutIdentity is that of Status. It needs mutex.
 	nodesWithoutIdentity []base.NodeID
 }
@@ -79,7 +81,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	defer c.cancel()
 	topology := system.GetTopology()
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: s.member.id, Term: system.GetTerm(), Seed: s.config.Seed, GetCluster: c.describeCluster,
+		Node: s.member.id, Term: system.GetTerm(), Seed: s.config.Seed, GetCluster: c.describeCluster, ReadCutGate: c.readCutGate,
 		Target:          catalog.Target{Repository: topology.RepositoryURL, Series: topology.ClusterID},
 		NewUploadID:     func(series string, number uint64) string { return repository.NewID(series, number, rand.Uint32()) },
 		NewSeries:       func() string { return repository.NewForkID(topology.ClusterID, rand.Uint32()) },
@@ -102,7 +104,9 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	go c.followOwnership()
 	go c.scrubSuspectedPaths()
+	go c.scrubParents()
 	go c.restorePartialFlags()
+	go c.findUnflaggedPoints()
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()
 	c.runScrubSchedule()
@@ -129,6 +133,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0 || topology.AwaitsChecksum()}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
+	description.HasStandby = c.config.HasStandby != nil && c.config.HasStandby()
 	if isBarrierEnabled {
 		description.Checksum = barrier.SelectChecksumMode(topology.ClusterVersion)
 	}
@@ -358,11 +363,12 @@ func (c *coordinator) waitForOutcome(ctx context.Context, requestID string) (out
 
 func (c *coordinator) getStatus() Status {
 	c.mutex.Lock()
-	now, nodesWithoutIdentity := c.readClock(), c.nodesWithoutIdentity
+	now, nodesWithoutIdentity, splitRuns := c.readClock(), c.nodesWithoutIdentity, c.splitRuns
 	stored, attempts, catchUp, pointFailure := c.manager.GetCatalog(), c.manager.ListAttempts(now), c.manager.GetCatchUp(now), c.manager.GetPointFailure()
 	c.mutex.Unlock()
 	latest, _ := stored.FindLatest()
 	head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
+	head.Runs, _ = repository.ApplySplitRuns(head.Runs, splitRuns)
 	window, settings := head.GetRecoveryWindow(), &stored.Settings
 	status := Status{LatestID: latest.ID, LatestCutTime: latest.CutTime, Interval: settings.Interval, ScheduleState: stored.Schedule,
 		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), DamagedPoints: window.Damaged,

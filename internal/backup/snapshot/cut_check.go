@@ -132,25 +132,37 @@ func (c *coordinator) checkObjectsInScope(ctx context.Context, store *repository
 }
 
 // checkPointObjects is checkCutObjects for a recovery point. It reads no pack, and does nothing until a check is due.
+// After a check without damage, the next runs in the background, so that it adds nothing to the lag of a standby.
 func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest) error {
-	startTime := c.getMonotonicTime()
-	if c.isPresenceCheckSlow.Load() || int64(startTime) < c.pointCheckTime.Load() {
-		return nil
+	switch checkTime := time.Duration(c.pointCheckTime.Load()); {
+	case c.isPresenceCheckSlow.Load() || c.getMonotonicTime() < checkTime:
+	case checkTime == 0:
+		missing, err := c.findMissingPointPacks(ctx, store, manifest)
+		return c.handleCutDamage(ctx, store, missing, err, c.resetChains)
+	default:
+		c.pointCheckTime.Store(int64(barrier.Never))
+		go func() { _, _ = c.findMissingPointPacks(c.ctx, store, manifest) }() // The next point repeats a failed check.
 	}
+	return nil
+}
+
+// findMissingPointPacks also schedules the next check.
+func (c *coordinator) findMissingPointPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (cutDamage, error) {
+	startTime := c.getMonotonicTime()
 	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, checkScope{}, maxPresenceCheckDuration)
 	listingInterval := pointListingInterval
 	if driver.IsS3(c.getHeader().Repository) {
 		listingInterval = billedListingInterval
 	}
-	delay := max(pointCheckDivisor*(c.getMonotonicTime()-startTime), time.Duration(missing.listingCount)*listingInterval)
+	checkTime := startTime + max(pointCheckDivisor*(c.getMonotonicTime()-startTime), time.Duration(missing.listingCount)*listingInterval)
 	switch {
 	case !isComplete:
-		delay = scrubCheckInterval
+		checkTime = startTime + scrubCheckInterval
 	case err != nil || missing.paths != nil:
-		delay = 0
+		checkTime = 0
 	}
-	c.pointCheckTime.Store(int64(startTime + delay))
-	return c.handleCutDamage(ctx, store, missing, err, c.resetChains)
+	c.pointCheckTime.Store(int64(checkTime))
+	return missing, err
 }
 
 // handleCutDamage acts on the result of a check, as checkCutObjects describes.

@@ -28,6 +28,7 @@ func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, RemoveHoldRoute, (*coordinator).handleRemoveHold)
 	handleRoute(s, server, DeleteRoute, (*coordinator).deleteSnapshots)
 	handleRoute(s, server, PruneRoute, (*coordinator).prune)
+	handleRoute(s, server, SizeRoute, (*coordinator).readSize)
 	handleRoute(s, server, ScrubRoute, (*coordinator).handleScrub)
 	handleRoute(s, server, CheckRepositoryRoute, (*coordinator).handleCheckRepository)
 	handleQuery(s, server, ListRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(false) })

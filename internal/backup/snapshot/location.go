@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/site"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -127,6 +128,9 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 	location, err := repository.NormalizeRequestLocation(location)
 	if err != nil {
 		return admin.Errorf(admin.ErrInvalid, "%v", err)
+	}
+	if current := c.system.GetTopology(); location != current.RepositoryURL && site.ReadState(current).Phase == site.PhasePaired {
+		return admin.Errorf(admin.ErrConflict, "a promotion of the standby fences this cluster through its repository, so run `stillpoint standby detach` before changing that")
 	}
 	if err := c.checkRepository(ctx, location); err != nil {
 		return err

@@ -124,10 +124,14 @@ type scrubber struct {
 	report      ScrubReport
 }
 
-func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
+func (c *coordinator) newScrubber(scope scrubScope) *scrubber {
 	header := c.getHeader()
-	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
+	return &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
 		previousKeys: map[int][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
+}
+
+func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
+	s := c.newScrubber(scope)
 	for _, snapshot := range c.getCatalog().Snapshots {
 		s.isChecked[snapshot.ID] = snapshot.Number <= scope.checkedNumber
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	// IsCopyMarked and IsRedoPending are IsSet and IsRedoPending of the node's recovery.CopyMarker.
 	IsCopyMarked  func() bool
 	IsRedoPending func(base.GroupID) bool
+	// HasStandby, unless nil, reports whether a standby is registered.
+	HasStandby func() bool
 	// Memory holds the buffers of uploads and of the scrub.
 	Memory *memory.Account
 	Keys   repository.Options
@@ -66,6 +68,8 @@ type Service struct {
 	roundFailureCount int
 	// observeCut is the argument of SetCutObserver, or nil.
 	observeCut func(repository.Manifest)
+	// readGate is the argument of SetCutGate, or nil.
+	readGate func(*cluster.Coordinator) catalog.CutGate
 	// scrubMemory is half of config.Memory, because a check holds its buffer for a whole piece.
 	scrubMemory *memory.Account
 	// coordinator is nil unless this node is the coordinator.
@@ -76,7 +80,7 @@ type Service struct {
 	hasPieceCheckTimedOut atomic.Bool
 	// checkedCutNumber is the result of CheckLatestCut, until a safety snapshot has used it, or 0.
 	checkedCutNumber atomic.Uint64
-	// pointCheckTime is the getMonotonicTime from which the next recovery point is checked.
+	// pointCheckTime is the getMonotonicTime from which the next recovery point is checked. With 0, that point waits for its check.
 	pointCheckTime atomic.Int64
 	// checkpointReports has the last checkpointReport of each node.
 	checkpointReports sync.Map

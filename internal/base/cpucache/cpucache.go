@@ -17,3 +17,8 @@ func PrefetchElements[T any](elements []T, maxCount int) {
 	first := unsafe.SliceData(elements)
 	prefetchRange(uintptr(unsafe.Pointer(first)), uintptr(min(len(elements), maxCount))*unsafe.Sizeof(*first))
 }
+
+// PrefetchPrefix loads up to maxBytes at the start of *object, which must not be nil.
+func PrefetchPrefix[T any](object *T, maxBytes uintptr) {
+	prefetchRange(uintptr(unsafe.Pointer(object)), min(maxBytes, unsafe.Sizeof(*object)))
+}

@@ -68,7 +68,7 @@ func (p *Permit) Finish(isDecided bool) {
 	a.mutex.Lock()
 	a.observeDelay(now, p, isDecided)
 	p.release(now)
-	needsNetworkCheck := a.tryStartNetworkCheck(now, delay)
+	needsNetworkCheck := a.tryStartNetworkCheck(now, delay, isDecided)
 	isSampled := isDecided && now >= a.nextSampleTime && !a.isBarrierBacklog(p.startTime)
 	if isSampled {
 		a.nextSampleTime = now + writeSampleInterval

@@ -3,7 +3,6 @@ package health
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -16,19 +15,12 @@ import (
 // WatchReturnedLeaders keeps Topology.CanRouteTo true for the leaders that answer.
 func (p *Prober) WatchReturnedLeaders() {
 	for syncutil.Sleep(p.Context, system.RetryInterval+system.ComputeSpread(p.GetTopology())) == nil {
-		leaders := listDownLeaders(p.GetTopology())
 		ctx, cancel := context.WithTimeout(p.Context, system.CallTimeout)
-		var pings sync.WaitGroup
-		for index, leader := range leaders {
-			pings.Go(func() {
-				if _, err := pingMethod.Call(ctx, p.Transport, leader, struct{}{}); err != nil {
-					leaders[index] = 0
-				}
-			})
-		}
-		pings.Wait()
+		returned := syncutil.FilterConcurrently(listDownLeaders(p.GetTopology()), func(leader base.NodeID) bool {
+			_, err := pingMethod.Call(ctx, p.Transport, leader, struct{}{})
+			return err == nil
+		})
 		cancel()
-		returned := slices.DeleteFunc(leaders, func(id base.NodeID) bool { return id == 0 })
 		// The function returns no error.
 		_ = p.ReplaceTopology(func(current *topology.Topology) (*topology.Topology, error) {
 			return current.WithReturnedNodes(returned), nil

@@ -17,7 +17,7 @@ const slowMarksKey = "slow_marks"
 // SetSlow moves all leaderships, the system group's included, off node, or if that is 0, off the nodes
 // that always answer much later than the others. A mark lasts for minDuration, and then until its node answers
 // in time. A group keeps its leader if it has no other replica that can lead. A minDuration below
-// maxSlowDuration stands for a delay, which overload may explain.
+// maxSlowDuration stands for a delay, which overload may explain. Each call also marks all starved nodes.
 func (m *Monitor) SetSlow(node base.NodeID, minDuration time.Duration) error {
 	var lateNodes []base.NodeID
 	if node == 0 || minDuration < maxSlowDuration && m.isExplainedByOverload(node) {
@@ -25,11 +25,16 @@ func (m *Monitor) SetSlow(node base.NodeID, minDuration time.Duration) error {
 	} else if measured, limit := m.compareRoundTrips([]base.NodeID{node}); measured[node].minimum >= limit {
 		lateNodes = []base.NodeID{node}
 	}
+	current := m.GetTopology()
+	starvedNodes := m.Observe(current).listStarvedNodes(current)
 	var writes system.Writes
 	return m.Commit(&writes, func(editor *topology.Editor) error {
 		marks, err := m.readSlowMarks()
 		if err != nil {
 			return err
+		}
+		for _, starved := range starvedNodes {
+			marks = marks.addMark(editor, slowMark{starved, time.Now(), starvedMarkDuration})
 		}
 		encoded, err := json.Marshal(marks.markNodes(editor, node, lateNodes, minDuration, time.Now()))
 		writes.Puts = []system.Put{{Key: slowMarksKey, Value: encoded}}

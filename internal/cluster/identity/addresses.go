@@ -95,7 +95,7 @@ func (b *addressBook) checkOwnAddress(ctx context.Context) waitReason {
 	ctx, cancel = context.WithTimeout(ctx, system.CallTimeout)
 	defer cancel()
 	relays := listWitnesses(current, b.GetID())
-	processes, _ := callNodes(mergeNodes(relays.peers, relays.voters), func(relay base.NodeID) (uint64, error) {
+	processes, _ := syncutil.CallConcurrently(mergeNodes(relays.peers, relays.voters), func(relay base.NodeID) (uint64, error) {
 		return system.CallThrough(ctx, b.Transport, relay, b.GetID(), processMethod, struct{}{})
 	})
 	if slices.Contains(processes, b.Incarnation) {

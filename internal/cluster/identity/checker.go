@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -219,17 +218,6 @@ func (c *checker) admitProcess(ctx context.Context) error {
 	return nil
 }
 
-// callNodes returns the results of concurrent calls, in the order of nodes.
-func callNodes[Result any](nodes []base.NodeID, call func(base.NodeID) (Result, error)) ([]Result, []error) {
-	results, errs := make([]Result, len(nodes)), make([]error, len(nodes))
-	var calls sync.WaitGroup
-	for index, node := range nodes {
-		calls.Go(func() { results[index], errs[index] = call(node) })
-	}
-	calls.Wait()
-	return results, errs
-}
-
 // readRecords fails only if it cannot store its result.
 func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []base.NodeID) error {
 	records, errs := c.recorder.readRecords(ctx, store, nodes)
@@ -250,7 +238,7 @@ func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []
 func (c *checker) sendClaim(ctx context.Context, peers []base.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, laterRoundTimeout)
 	defer cancel()
-	accepted, errs := callNodes(peers, func(peer base.NodeID) (witness.Claim, error) {
+	accepted, errs := syncutil.CallConcurrently(peers, func(peer base.NodeID) (witness.Claim, error) {
 		return claimMethod.Call(ctx, c.Transport, peer, c.start.claim)
 	})
 	for index, peer := range peers {
@@ -271,7 +259,7 @@ func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error
 	cached, lastCommitted := c.GetTopology(), c.Host.ListLastCommitted()
 	asked := listWitnesses(cached, c.GetID())
 	nodes := mergeNodes(asked.peers, asked.voters)
-	responses, callErrs := callNodes(nodes, func(node base.NodeID) (checkResponse, error) { return c.askWitness(ctx, cached, node, lastCommitted) })
+	responses, callErrs := syncutil.CallConcurrently(nodes, func(node base.NodeID) (checkResponse, error) { return c.askWitness(ctx, cached, node, lastCommitted) })
 	// A divergence comes first: it forbids the quarantine that other errors cause, and the topology of
 	// the other history does not continue this one.
 	for _, response := range responses {

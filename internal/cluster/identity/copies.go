@@ -24,7 +24,7 @@ func (c *checker) joinLaterCopies(ctx context.Context) error {
 	}
 	// A failed call leaves its response zero. That peer then stops if its entries are replaced.
 	nodes := filterNodes(mergeNodes(c.start.peers, c.start.voters), c.start.hasAnswered)
-	responses, _ := callNodes(nodes, func(node base.NodeID) (checkResponse, error) {
+	responses, _ := syncutil.CallConcurrently(nodes, func(node base.NodeID) (checkResponse, error) {
 		return checkMethod.Call(ctx, c.Transport, node, request)
 	})
 	// The rest of the gap shows a silent peer that returns with its current disk that its writes were lost.
@@ -55,7 +55,7 @@ func (c *checker) watchLaterCopies(nodes []base.NodeID, entries [][]rollback.Ent
 	answerTimes := slices.Repeat([]time.Time{time.Now()}, len(nodes))
 	for syncutil.Sleep(c.Context, system.RetryInterval) == nil && c.Host.RequireEntries(slices.Concat(entries...)) {
 		ctx, cancel := context.WithTimeout(c.Context, system.CallTimeout)
-		_, errs := callNodes(nodes, func(node base.NodeID) (uint64, error) { return processMethod.Call(ctx, c.Transport, node, struct{}{}) })
+		_, errs := syncutil.CallConcurrently(nodes, func(node base.NodeID) (uint64, error) { return processMethod.Call(ctx, c.Transport, node, struct{}{}) })
 		cancel()
 		for index, err := range errs {
 			if err == nil {

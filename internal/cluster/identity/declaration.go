@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lirawell/stillpoint/internal/cluster/site"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
@@ -90,6 +91,9 @@ func Fork(directory *datadir.Directory, name, label string) (clusterID string, e
 	original, err := system.DecodeTopology(data)
 	if err != nil {
 		return "", err
+	}
+	if site.ReadState(original).HasStandbyData() {
+		return "", fmt.Errorf("cluster %s is a standby, or a detached one, so its shards may be between two cuts; restore one of its snapshots into a new cluster instead", original.ClusterID)
 	}
 	if err := rollback.MarkAsCopy(directory); err != nil {
 		return "", err

@@ -1,5 +1,5 @@
 // Package identity decides whether a process may act as the node whose data directory it has. It never guesses
-// whether that directory is a copy: the operator declares that. models/identity checks these rules.
+// whether that directory is a copy: the operator declares that. models/sites checks these rules.
 //
 //  1. Name (declaration.go). A disk is used only under its stored deployment name. Fork and Adopt change that.
 //  2. Address (addresses.go). A process takes part only if it answers at its advertised address itself.

@@ -41,6 +41,9 @@ func (g *Guard) enforceExclusions() {
 		changed, current := g.Changes(), g.GetTopology()
 		if current != nil {
 			g.Transport.SetClusterVersion(current.ClusterVersion)
+			if current.ClusterVersion.Supports(base.FeatureDatagrams) && g.Transport.BenefitsFromDatagrams(len(current.Nodes)) {
+				g.Transport.EnableDatagrams()
+			}
 			// A clone whose cached topology lists a node of release 0.2.1 would write the records of its original.
 			if common := system.FindCommonVersion(current); common != savedCommonVersion && g.SaveTopology() == nil {
 				savedCommonVersion = common

@@ -78,7 +78,7 @@ func (r *recorder) askForPermission(nodes []base.NodeID) bool {
 	ctx, cancel := context.WithTimeout(r.Context, firstRoundTimeout)
 	defer cancel()
 	storeID := r.getStore().GetID()
-	permissions, _ := callNodes(nodes, func(node base.NodeID) (bool, error) { return permissionMethod.Call(ctx, r.Transport, node, struct{}{}) })
+	permissions, _ := syncutil.CallConcurrently(nodes, func(node base.NodeID) (bool, error) { return permissionMethod.Call(ctx, r.Transport, node, struct{}{}) })
 	if slices.Contains(permissions, true) {
 		r.permittedStoreID.Store(storeID)
 	}
@@ -120,7 +120,7 @@ func (r *recorder) isDiskStillCurrent(store witness.Store) bool {
 // readRecords returns results in the order of nodes.
 func (r *recorder) readRecords(ctx context.Context, store witness.Store, nodes []base.NodeID) ([]witness.Record, []error) {
 	current := r.GetTopology()
-	return callNodes(nodes, func(id base.NodeID) (witness.Record, error) {
+	return syncutil.CallConcurrently(nodes, func(id base.NodeID) (witness.Record, error) {
 		node := current.GetNode(id)
 		switch {
 		case id == r.GetID():

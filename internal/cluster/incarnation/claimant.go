@@ -79,7 +79,8 @@ func (c *Claimant) runOperation(current *topology.Topology) (outcome result) {
 	case operationObserve:
 		outcome.isUncontested, outcome.err = c.observeIncarnation(store, current)
 	case operationStore:
-		outcome.err = c.putDocument(stateKey, c.core.state)
+		value, _ := json.Marshal(c.core.state) // It has only strings and numbers.
+		outcome.err = c.term.PutConcurrently(system.Put{Key: stateKey, Value: value})
 	case operationSend:
 		outcome.newest, outcome.err = store.ClaimIncarnation(ctx, witness.Incarnation{
 			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), RecoveryTerm: c.core.recoveryTerm,
@@ -107,20 +108,16 @@ func (c *Claimant) observeIncarnation(store witness.Store, current *topology.Top
 	return isQuiet, err
 }
 
-func (c *Claimant) putDocument(key string, contents any) error {
-	value, err := json.Marshal(contents)
-	if err != nil {
-		return err
-	}
-	return c.term.Update(system.Update{Puts: []system.Put{{Key: key, Value: value}}})
-}
-
 func (c *Claimant) leaveScope(scope witness.Scope) error {
 	// A new scope would free the replaced nodes from the fence of the recovery.
 	if winner := c.core.winner; winner.RecoveryTerm > c.core.recoveryTerm && c.isSeparatedFrom(winner.Coordinator) {
 		return errReplaced
 	}
-	return c.putDocument(witness.ScopeKey, scope.NewSuccessor(fault.Now()))
+	value, err := json.Marshal(scope.NewSuccessor(fault.Now()))
+	if err != nil {
+		return err
+	}
+	return c.term.Update(system.Update{Puts: []system.Put{{Key: witness.ScopeKey, Value: value}}})
 }
 
 // waitUntil returns once isDone, which runs with the mutex held, is true. isChanged is false in its first call.

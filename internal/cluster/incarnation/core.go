@@ -3,7 +3,7 @@
 // The coordinator claims the next incarnation in the repository every witness.ClaimInterval. It stores each claim in
 // the system group first, so a clone of the disks is soon behind the repository. A cluster whose processes have
 // never held the incarnation first observes that no other one renews it. A cluster that is behind leaves the scope.
-// Rule 8 of models/identity/identity.pml specifies the protocol.
+// Rule 8 of models/sites/identity.pml specifies the protocol.
 package incarnation
 
 import (

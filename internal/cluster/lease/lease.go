@@ -20,7 +20,7 @@ import (
 )
 
 // A node answers clients only for leaseDuration after the coordinator or the repository has confirmed that
-// no restore or recovery is replacing its shards. models/backup/lease.pml checks the protocol.
+// no restore, recovery or promotion is replacing its shards. models/backup/lease.pml and models/sites/standby.pml check the protocol.
 const (
 	leaseDuration        = 10 * time.Second
 	leaseRenewalInterval = 2 * time.Second
@@ -29,10 +29,23 @@ const (
 	leaseRetryInterval = 250 * time.Millisecond
 )
 
-// leaseMethod takes the caller's topology version, and returns the delta since then.
+var grantMethod = transport.Method[leaseRequest, grant]{Name: "cluster.grant_lease"}
+
+// leaseMethod replaces grantMethod without base.FeatureStandby. It returns only the delta.
 var leaseMethod = transport.Method[leaseRequest, []byte]{Name: "cluster.lease"}
 
-type leaseRequest struct{ KnownVersion uint64 }
+type leaseRequest struct {
+	KnownVersion uint64
+	// HasServed is the sender's Holder.hasServed. It needs base.FeatureStandby.
+	HasServed bool `json:",omitempty"`
+}
+
+type grant struct {
+	// Delta has the changes of the topology since leaseRequest.KnownVersion.
+	Delta []byte
+	// Duration counts from the request. It is not positive if the coordinator has no lease to pass on.
+	Duration time.Duration
+}
 
 var (
 	errNoLease = errors.New("neither the coordinator nor the repository confirms that this node's shards are current")
@@ -48,8 +61,12 @@ type Holder struct {
 	originTime        time.Time
 	expiryNanoseconds atomic.Int64
 	mutex             sync.Mutex
+	// hasServed is set once this process has had a lease, or was asked for one by a process that has it set. The nodes
+	// have then never all been stopped since the cluster last served.
+	hasServed atomic.Bool
 	// missedPause holds the result of readMissedPause until the coordinator grants a lease.
 	missedPause atomic.Pointer[MissedPause]
+	siteView    atomic.Pointer[siteView]
 }
 
 // Grantor grants leases and publishes fences during one coordinator term.
@@ -70,8 +87,13 @@ func (h *Holder) BeginTerm(term *system.Coordinator, claimant *incarnation.Claim
 }
 
 // Listen serves requests for leases on peers. getGrantor returns nil unless this node is the coordinator.
-func Listen(peers *transport.Transport, getGrantor func() *Grantor) {
-	system.HandleAsCoordinator(peers, getGrantor, leaseMethod, (*Grantor).handleLease)
+func (h *Holder) Listen(peers *transport.Transport, getGrantor func() *Grantor) {
+	system.HandleFromMember(peers, renewMethod, h.handleRenewal)
+	system.HandleAsCoordinator(peers, getGrantor, grantMethod, (*Grantor).grantLease)
+	system.HandleAsCoordinator(peers, getGrantor, leaseMethod, func(g *Grantor, from base.NodeID, request leaseRequest) ([]byte, error) {
+		granted, err := g.grantLease(from, request)
+		return granted.Delta, err
+	})
 }
 
 // Start begins to renew the lease.
@@ -84,10 +106,13 @@ func (h *Holder) Start() {
 
 // CheckLease fails while this node has no lease.
 func (h *Holder) CheckLease() error {
-	if h.getRemainingTime() <= 0 {
-		return errNoLease
+	switch {
+	case h.getRemainingTime() > 0:
+		return nil
+	case h.HasStandby():
+		return errNoPairedLease
 	}
-	return nil
+	return errNoLease
 }
 
 // RenewIfExpired asks the coordinator once, if this node has no lease.
@@ -101,44 +126,63 @@ func (h *Holder) getRemainingTime() time.Duration {
 	return time.Duration(h.expiryNanoseconds.Load()) - time.Since(h.originTime)
 }
 
-// renewWith extends the lease from the start of confirm, if that succeeds.
-func (h *Holder) renewWith(confirm func() error) error {
-	expiry := time.Since(h.originTime) + leaseDuration
-	if err := confirm(); err != nil {
-		return err
+// renewWith extends the lease to the duration that requestLease returns, counted from its start.
+func (h *Holder) renewWith(requestLease func() (time.Duration, error)) error {
+	requestTime := time.Since(h.originTime)
+	duration, err := requestLease()
+	if err != nil || duration <= 0 {
+		return cmp.Or(err, errNoPairedLease)
 	}
+	expiry := requestTime + duration
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.expiryNanoseconds.Store(max(h.expiryNanoseconds.Load(), int64(expiry)))
+	h.hasServed.Store(true)
 	return nil
 }
 
-func (h *Holder) askCoordinator() error {
+func (h *Holder) askCoordinator() (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(h.Context, leaseDuration/2)
 	defer cancel()
 	pause := h.missedPause.Load()
-	delta, err := system.CallCoordinator(ctx, h.Node, leaseMethod, leaseRequest{h.GetTopology().Version})
-	if err == nil {
-		err = h.MergeTopology(delta, nil)
-	}
+	duration, err := h.requestGrant(ctx)
 	if err == nil && !h.GetTopology().IsUp(h.GetID()) {
-		return errFenced
+		return 0, errFenced
 	}
 	if err == nil {
 		h.missedPause.CompareAndSwap(pause, nil) // It may stem from a copy, or from a history that the cluster has abandoned.
 	}
-	return err
+	return duration, err
 }
 
-func (h *Holder) askRepository() error {
+// requestGrant merges the coordinator's topology, and returns the duration of its grant.
+func (h *Holder) requestGrant(ctx context.Context) (_ time.Duration, err error) {
+	known := h.GetTopology()
+	granted, hasDuration := grant{Duration: leaseDuration}, known.ClusterVersion.Supports(base.FeatureStandby)
+	if hasDuration {
+		granted, err = system.CallCoordinator(ctx, h.Node, grantMethod, leaseRequest{known.Version, h.hasServed.Load()})
+	} else {
+		granted.Delta, err = system.CallCoordinator(ctx, h.Node, leaseMethod, leaseRequest{KnownVersion: known.Version})
+	}
+	if err == nil {
+		err = h.MergeTopology(granted.Delta, nil)
+	}
+	if err == nil && !hasDuration && h.GetTopology().ClusterVersion.Supports(base.FeatureStandby) {
+		return h.requestGrant(ctx)
+	}
+	return granted.Duration, err
+}
+
+func (h *Holder) askRepository() (time.Duration, error) {
 	current := h.GetTopology()
-	var pauseRead errgroup.Group
-	pauseRead.Go(func() error { return h.readMissedPause(current) })
+	var reads errgroup.Group
+	reads.Go(func() error { return h.readMissedPause(current) })
+	reads.Go(func() error { return h.checkRegistrations(current) })
 	published, err := h.readFence(h.Context, current)
 	if err == nil && published.excludesNode(current, h.GetID()) {
 		err = errFenced
 	}
-	return cmp.Or(err, pauseRead.Wait())
+	return leaseDuration, cmp.Or(err, reads.Wait())
 }
 
 func (h *Holder) renewFromCoordinator() {
@@ -153,7 +197,7 @@ func (h *Holder) renewFromCoordinator() {
 // start precedes the first check, and that of a new node is awaited, so that neither moves a leadership.
 func (h *Holder) reportMissingLease() {
 	for wasMissing := false; syncutil.Sleep(h.Context, leaseRetryInterval) == nil; {
-		isNewNode := h.Identity.ClusterID == "" && h.expiryNanoseconds.Load() == 0
+		isNewNode := h.Identity.ClusterID == "" && !h.hasHadLease()
 		if isMissing := h.getRemainingTime() <= 0 && !isNewNode; isMissing != wasMissing {
 			h.Host.SetLeaseMissing(isMissing)
 			wasMissing = isMissing
@@ -173,12 +217,19 @@ func (h *Holder) renewFromRepository() {
 	}
 }
 
-func (g *Grantor) handleLease(from base.NodeID, request leaseRequest) ([]byte, error) {
+// confirmAuthority must succeed between each request for a lease and its grant.
+func (g *Grantor) confirmAuthority() error { return errors.Join(g.CheckFence(), g.Confirm()) }
+
+func (g *Grantor) grantLease(from base.NodeID, request leaseRequest) (grant, error) {
 	if from == 0 {
-		return nil, system.ErrCallerNotMember
+		return grant{}, system.ErrCallerNotMember
 	}
-	if err := errors.Join(g.CheckFence(), g.Confirm()); err != nil {
-		return nil, err
+	if request.HasServed {
+		g.holder.hasServed.Store(true)
 	}
-	return g.GetTopology().EncodeDelta(request.KnownVersion), nil
+	if err := g.confirmAuthority(); err != nil {
+		return grant{}, err
+	}
+	current := g.GetTopology()
+	return grant{current.EncodeDelta(request.KnownVersion), g.getGrantDuration(current)}, nil
 }

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -71,24 +73,36 @@ func (d *cpuBoundDetector) updateFlags(editor *topology.Editor, observed health.
 	isCandidate := func(node *topology.Node) bool {
 		return node.IsCPUBound || observed.SchedulerDelays[node.ID] >= delays[len(delays)-max(len(delays)/nodesPerCPUBound, 1)]
 	}
-	freeCount := max(2*len(editor.Nodes)/nodesPerCPUBound, 1)
-	for _, node := range editor.Nodes {
-		if node.IsCPUBound {
-			freeCount--
-		}
-	}
+	var selected []*topology.Node
 	for _, node := range editor.Nodes {
 		ratio := 0.0
 		if isComparable && rates[node.ID] >= minLoadedRate && isCandidate(node) {
 			ratio = float64(observed.SchedulerDelays[node.ID]) / max(health.CPUBoundRatio*float64(delays[len(delays)/2]), float64(minCPUBoundDelay))
 		}
-		isCPUBound := d.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed) && (node.IsCPUBound || freeCount > 0)
-		if isCPUBound == node.IsCPUBound {
-			continue
+		if d.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed) {
+			selected = append(selected, node)
 		}
-		if isCPUBound {
-			freeCount--
+	}
+	flagSlowestNodes(editor, selected, observed.SchedulerDelays)
+}
+
+// flagSlowestNodes makes the slowest of selected the only CPU-bound nodes. A node that is CPU-bound already leads less,
+// so it keeps its flag unless another has health.CPUBoundRatio times its delay, and in any case while it leads nothing.
+func flagSlowestNodes(editor *topology.Editor, selected []*topology.Node, delays map[base.NodeID]time.Duration) {
+	computePriority := func(node *topology.Node) float64 {
+		switch {
+		case node.IsCPUBound && node.IsSlow:
+			return math.Inf(1)
+		case node.IsCPUBound:
+			return health.CPUBoundRatio * float64(delays[node.ID])
 		}
-		editor.UpdateNode(node.ID, func(node *topology.Node) { node.IsCPUBound = isCPUBound })
+		return float64(delays[node.ID])
+	}
+	slices.SortStableFunc(selected, func(a, b *topology.Node) int { return cmp.Compare(computePriority(b), computePriority(a)) })
+	selected = selected[:min(len(selected), max(2*len(editor.Nodes)/nodesPerCPUBound, 1))]
+	for _, node := range slices.Clone(editor.Nodes) {
+		if isCPUBound := slices.Contains(selected, node); isCPUBound != node.IsCPUBound {
+			editor.UpdateNode(node.ID, func(node *topology.Node) { node.IsCPUBound = isCPUBound })
+		}
 	}
 }

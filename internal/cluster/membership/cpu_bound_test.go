@@ -84,3 +84,26 @@ func TestAtMostATenthOfTheNodesAreCPUBound(t *testing.T) {
 		t.Errorf("%d of 30 nodes are CPU-bound after 15 were slow in turn, expected 3", count)
 	}
 }
+
+func TestSlowerNodeTakesTheFlagOfOneThatHasRecovered(t *testing.T) {
+	for firstNodeDelay, expected := range map[time.Duration]base.NodeID{100 * time.Microsecond: 7, 500 * time.Microsecond: 3} {
+		m := newManagerModel(12, 360)
+		for ; m.elapsed < time.Minute; m.elapsed += time.Second {
+			observed := m.observeTargets()
+			for id, shard := range m.Shards {
+				observed.ShardUsage[id].WritesPerSecond, observed.Leaderships[id].Node = 170, shard.PreferredLeader
+				observed.SchedulerDelays[shard.PreferredLeader] = 100 * time.Microsecond
+			}
+			observed.SchedulerDelays[3] = time.Millisecond
+			if m.elapsed > 20*time.Second {
+				observed.SchedulerDelays[3], observed.SchedulerDelays[7] = firstNodeDelay, time.Millisecond
+			}
+			m.planChanges(observed)
+		}
+		for _, node := range m.Nodes {
+			if node.IsCPUBound != (node.ID == expected) {
+				t.Errorf("with a delay of %v on node 3, node %d has IsCPUBound = %t; expected the flag on node %d alone", firstNodeDelay, node.ID, node.IsCPUBound, expected)
+			}
+		}
+	}
+}

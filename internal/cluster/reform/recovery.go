@@ -123,31 +123,25 @@ func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVe
 // CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It
 // needs no coordinator.
 func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
-	var mutex sync.Mutex
-	var probes sync.WaitGroup
-	var present []base.NodeID
 	current := s.GetTopology()
-	for _, node := range current.Nodes {
-		probes.Go(func() {
-			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
-				if isDirect, isIndirect := s.Prober.ProbeNode(ctx, node.ID, system.CallTimeout, system.CallTimeout); isDirect || isIndirect {
-					mutex.Lock()
-					defer mutex.Unlock()
-					present = append(present, node.ID)
-					return
-				}
-				if syncutil.Sleep(ctx, absenceProbeInterval) != nil {
-					return
-				}
+	present := syncutil.FilterConcurrently(current.Nodes, func(node *topology.Node) bool {
+		for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
+			if isDirect, isIndirect := s.Prober.ProbeNode(ctx, node.ID, system.CallTimeout, system.CallTimeout); isDirect || isIndirect {
+				return true
 			}
-		})
-	}
-	probes.Wait()
+			if syncutil.Sleep(ctx, absenceProbeInterval) != nil {
+				break
+			}
+		}
+		return false
+	})
+	var mutex sync.Mutex
 	logs := make(map[base.NodeID][]ReplicaLog)
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for _, node := range present {
+	for _, listed := range present {
+		node := listed.ID
 		calls.Go(func() error {
 			result, err := inventoryMethod.Call(ctx, s.Transport, node, current.Version)
 			switch {

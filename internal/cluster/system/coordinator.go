@@ -206,6 +206,13 @@ func (c *Coordinator) Commit(writes *Writes, edit func(*topology.Editor) error) 
 	return err
 }
 
+// PutConcurrently commits a document that has only one writer and no SharedPrefix, and fails as Update does. It neither
+// waits for another commit nor delays one, so a periodic write takes no share of the commits on slow disks.
+func (c *Coordinator) PutConcurrently(put Put) error {
+	_, err := c.execute(&systemCommand{Puts: []Put{put}})
+	return err
+}
+
 // execute proposes command and waits for its outcome for as long as the term lasts. Any failure ends
 // the term: an undecided command could otherwise take effect after the caller has acted on its absence.
 func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err error) {

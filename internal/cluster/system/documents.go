@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -42,8 +41,10 @@ type Put struct {
 // Update is an atomic change of the system group. Deletes take effect before Puts.
 type Update struct {
 	Conditions []Condition
-	Puts       []Put
-	Deletes    []string
+	// CheckTopology, if set, can refuse the update. No other change comes between it and the commit.
+	CheckTopology func(*topology.Topology) error
+	Puts          []Put
+	Deletes       []string
 	// Layout, if set, replaces all shards with those of a higher generation.
 	Layout *topology.Layout
 	// RepositoryURL, if set, replaces the location of the cluster's repository.
@@ -128,6 +129,11 @@ func (c *Coordinator) Update(update Update) error {
 
 // EditTopology makes the changes of u that every node sees.
 func (u Update) EditTopology(editor *topology.Editor) error {
+	if u.CheckTopology != nil {
+		if err := u.CheckTopology(editor.Topology); err != nil {
+			return err
+		}
+	}
 	if u.Layout != nil {
 		recordReplacedGeneration(editor)
 	}
@@ -166,21 +172,6 @@ func (u Update) EditTopology(editor *topology.Editor) error {
 	}
 	editor.SetLayout(*u.Layout)
 	return nil
-}
-
-// PlanLayout places shardCount shards of a new generation on the active nodes that are up.
-func (c *Coordinator) PlanLayout(generation base.Generation, shardCount int) (topology.Layout, error) {
-	current := c.GetTopology()
-	var nodes []*topology.Node
-	for _, node := range current.Nodes {
-		if node.CanStore() {
-			nodes = append(nodes, node)
-		}
-	}
-	if len(nodes) == 0 || shardCount < 1 || shardCount > base.SlotCount {
-		return topology.Layout{}, fmt.Errorf("cannot place %d shards on %d active nodes", shardCount, len(nodes))
-	}
-	return placement.PlanLayout(nodes, generation, shardCount, current.ReplicationFactor), nil
 }
 
 func validateLayout(current *topology.Topology, layout topology.Layout) error {

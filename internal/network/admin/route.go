@@ -58,7 +58,25 @@ type Route[Request, Response any] struct {
 // Handle registers the route's handler. ctx ends when the client disconnects, and carries the user
 // (GetUserName). An error has status 500 unless it wraps one of this package's sentinel errors.
 func (r Route[Request, Response]) Handle(server *Server, handler func(ctx context.Context, request Request) (Response, error)) {
-	server.addRoute(&registeredRoute{
+	server.addRoute(r.bindHandler(handler))
+}
+
+// HandleWithoutUser is Handle for requests that carry their own proof, in place of a user with Role. The node that
+// receives one calls authenticate before it forwards or handles it.
+func (r Route[Request, Response]) HandleWithoutUser(server *Server, authenticate func(Request) error, handler func(context.Context, Request) (Response, error)) {
+	route := r.bindHandler(handler)
+	route.authenticate = func(body []byte) error {
+		var request Request
+		if err := decodeRequest(body, &request); err != nil {
+			return err
+		}
+		return authenticate(request)
+	}
+	server.addRoute(route)
+}
+
+func (r Route[Request, Response]) bindHandler(handler func(context.Context, Request) (Response, error)) *registeredRoute {
+	return &registeredRoute{
 		Route:            Route[Empty, Empty](r),
 		requestType:      reflect.TypeFor[Request](),
 		normalizeRequest: normalizeRequest[Request],
@@ -74,7 +92,7 @@ func (r Route[Request, Response]) Handle(server *Server, handler func(ctx contex
 			}
 			return json.Marshal(response)
 		},
-	})
+	}
 }
 
 // Call sends the request to a responsive node, and waits for as long as that node stays responsive.

@@ -50,6 +50,8 @@ type Options struct {
 	UpdateRequestLog func(edit func([]LoggedRequest) (_ []LoggedRequest, isChanged bool)) error
 	// CheckReady returns why /readyz fails, or nil.
 	CheckReady func() error
+	// CheckRoute, unless nil, returns why the cluster refuses the route with path, or nil.
+	CheckRoute func(path string) error
 	// RetryableErrors are answered like ErrUnavailable on idempotent routes, and like
 	// ErrOutcomeUnknown on the others. The node lists its "not the coordinator" error here.
 	RetryableErrors []error
@@ -77,6 +79,8 @@ type registeredRoute struct {
 	normalizeRequest func(body []byte) (string, error)
 	findFailure      func(response []byte) error
 	run              func(ctx context.Context, body []byte) ([]byte, error)
+	// authenticate is nil for a route that needs a user.
+	authenticate func(body []byte) error
 }
 
 func (r *registeredRoute) getPattern() string { return r.Method + " " + r.Path }
@@ -185,8 +189,11 @@ func (s *Server) addRoute(route *registeredRoute) {
 		panic(fmt.Sprintf("admin route %s has method %q, expected GET or POST", route.Path, route.Method))
 	}
 	s.routes.Store(route.getPattern(), route)
-	s.HandleHTTP(route.getPattern(), route.Role, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := readRequest(writer, request, route)
+		if err == nil && route.authenticate != nil {
+			err = route.authenticate(body)
+		}
 		if err == nil {
 			body, err = s.runAudited(request, route, body)
 		} else if route.Method == http.MethodPost {
@@ -198,7 +205,12 @@ func (s *Server) addRoute(route *registeredRoute) {
 		}
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = writer.Write(append(body, '\n'))
-	}))
+	})
+	if route.authenticate != nil {
+		s.mux.Handle(route.getPattern(), handler)
+	} else {
+		s.HandleHTTP(route.getPattern(), route.Role, handler)
+	}
 }
 
 func readRequest(writer http.ResponseWriter, request *http.Request, route *registeredRoute) ([]byte, error) {
@@ -226,6 +238,11 @@ func readRequest(writer http.ResponseWriter, request *http.Request, route *regis
 }
 
 func (s *Server) runLocally(ctx context.Context, route *registeredRoute, body []byte) ([]byte, error) {
+	if s.options.CheckRoute != nil {
+		if err := s.options.CheckRoute(route.Path); err != nil {
+			return nil, err
+		}
+	}
 	body, err := s.runIdentified(ctx, route, body)
 	if err == nil || findStatus(err) != http.StatusInternalServerError {
 		return body, err

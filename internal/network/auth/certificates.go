@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -17,9 +18,10 @@ type Certificates struct {
 }
 
 type loadedCertificates struct {
-	authorities *x509.CertPool
-	keyPair     tls.Certificate
-	expiryTime  time.Time
+	authorities  *x509.CertPool
+	authorityPEM string
+	keyPair      tls.Certificate
+	expiryTime   time.Time
 }
 
 // LoadCertificates reads three PEM files.
@@ -34,7 +36,7 @@ func LoadCertificates(caFile, certificateFile, keyFile string) (*Certificates, e
 // Reload reads the files again. New connections use the result. After an error the previous
 // certificates remain in effect.
 func (c *Certificates) Reload() error {
-	authorities, err := readAuthorities(c.caFile)
+	authorities, authorityPEM, err := readAuthorities(c.caFile)
 	if err != nil {
 		return err
 	}
@@ -59,12 +61,20 @@ func (c *Certificates) Reload() error {
 				c.certificateFile, c.caFile, err)
 		}
 	}
-	c.current.Store(&loadedCertificates{authorities, keyPair, findExpiryTime(chains)})
+	c.current.Store(&loadedCertificates{authorities, authorityPEM, keyPair, findExpiryTime(chains)})
 	return nil
 }
 
 // GetExpiryTime returns when the node certificate, or a certificate that it depends on, expires.
 func (c *Certificates) GetExpiryTime() time.Time { return c.current.Load().expiryTime }
+
+// GetAuthorities returns the CA certificates in PEM, or "" without TLS.
+func (c *Certificates) GetAuthorities() string {
+	if c == nil {
+		return ""
+	}
+	return c.current.Load().authorityPEM
+}
 
 // findExpiryTime returns the end of the longest-lived chain, which ends with its first certificate to expire.
 func findExpiryTime(chains [][]*x509.Certificate) (latest time.Time) {
@@ -109,23 +119,37 @@ func (c *Certificates) NewPeerConfig(serverName string) *tls.Config {
 
 // NewClientConfig returns the configuration of a client that trusts the CA in caFile.
 func NewClientConfig(caFile string) (*tls.Config, error) {
-	authorities, err := readAuthorities(caFile)
+	_, authorityPEM, err := readAuthorities(caFile)
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: authorities}, nil
+	return NewClientConfigFromPEM(authorityPEM), nil
 }
 
-func readAuthorities(caFile string) (*x509.CertPool, error) {
+// NewClientConfigFromPEM returns the configuration of a client that trusts only the certificates in authorityPEM.
+func NewClientConfigFromPEM(authorityPEM string) *tls.Config {
+	authorities := x509.NewCertPool()
+	authorities.AppendCertsFromPEM([]byte(authorityPEM))
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: authorities}
+}
+
+// readAuthorities also returns the certificates of caFile in PEM, without any key that the file holds.
+func readAuthorities(caFile string) (*x509.CertPool, string, error) {
 	text, err := ReadTextFile(caFile)
 	if err != nil {
-		return nil, fmt.Errorf("read CA certificate: %w", err)
+		return nil, "", fmt.Errorf("read CA certificate: %w", err)
 	}
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM([]byte(text)) {
-		return nil, fmt.Errorf("CA file %s contains no PEM certificate", caFile)
+		return nil, "", fmt.Errorf("CA file %s contains no PEM certificate", caFile)
 	}
-	return authorities, nil
+	var certificates []byte
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			certificates = append(certificates, pem.EncodeToMemory(block)...)
+		}
+	}
+	return authorities, string(certificates), nil
 }
 
 func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,12 +31,39 @@ const (
 	// framePing asks for a framePong with the same payload: a sequence number (8 bytes).
 	framePing
 	framePong
+	// frameSessionKey and frameSegment need base.FeatureDatagrams. datagram.go describes them.
+	frameSessionKey
+	frameSegment
 )
+
+func (k frameKind) acceptsLength(length uint32) bool {
+	switch k {
+	case frameMessage:
+		return length <= MaxPayloadBytes
+	case frameEpoch:
+		return length == 16
+	case framePing, framePong:
+		return length == 8
+	case frameSessionKey:
+		return length == sessionIDBytes+sessionKeyBytes
+	case frameSegment:
+		return length <= maxDatagramBytes
+	}
+	return false
+}
 
 type frame struct {
 	kind    frameKind
 	payload []byte
 }
+
+func (f frame) countBytes() uint64 { return frameHeaderBytes + uint64(len(f.payload)) }
+
+func appendHeader(buffer []byte, f frame) []byte {
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(f.payload))), byte(f.kind))
+}
+
+func appendFrame(buffer []byte, f frame) []byte { return append(appendHeader(buffer, f), f.payload...) }
 
 // frameReader parses frames. It keeps a partial frame across errWouldBlock, so that the read can be repeated.
 type frameReader struct {
@@ -55,10 +83,7 @@ func (r *frameReader) readFrame() (frame, error) {
 			return frame{}, err
 		}
 		length, kind := binary.BigEndian.Uint32(header), frameKind(header[4])
-		isValid := kind == frameMessage && length <= MaxPayloadBytes ||
-			kind == frameEpoch && length == 16 ||
-			(kind == framePing || kind == framePong) && length == 8
-		if !isValid {
+		if !kind.acceptsLength(length) {
 			return frame{}, fmt.Errorf("invalid peer frame of kind %d with %d bytes: %w", kind, length, base.ErrCorrupt)
 		}
 		_, _ = r.source.Discard(frameHeaderBytes) // The header is buffered.
@@ -98,7 +123,11 @@ type connection struct {
 	// The remaining fields are used by lanes only.
 	plaintext []byte      // frames not yet passed to Conn; owned by the link's writer, or else guarded by link.mu
 	wasUsed   atomic.Bool // since the last idle check
-	isClosed  bool        // guarded by link.mu
+	isClosed  atomic.Bool // set under link.mu
+	link      *link       // set once the link writes to the connection
+	// sender and isWithinFrame have the owner of plaintext. sender is nil without a session.
+	sender        *datagramSender
+	isWithinFrame bool
 
 	// readMutex guards the fields below. incarnation and epoch are those of the sender's frameEpoch.
 	readMutex          sync.Mutex
@@ -107,26 +136,36 @@ type connection struct {
 	incarnation, epoch uint64
 }
 
-func (c *connection) appendHeader(f frame) {
-	c.plaintext = append(binary.BigEndian.AppendUint32(c.plaintext, uint32(len(f.payload))), byte(f.kind))
-}
-
-// moveToSocket encrypts plaintext, if TLS is on, into the socket's buffer.
-func (c *connection) moveToSocket() error {
+// moveToSocket sends plaintext in a datagram, or else encrypts it, if TLS is on, into the socket's buffer.
+func (c *connection) moveToSocket(endsWithinFrame bool) error {
 	c.wasUsed.Store(true)
+	switch {
+	case len(c.plaintext) == 0:
+		return nil
+	case c.sender != nil:
+		prefix, isSent := c.sender.routeFrames(c.plaintext, c.isWithinFrame)
+		if isSent {
+			c.plaintext = c.plaintext[:0]
+			return nil
+		}
+		c.plaintext = slices.Insert(c.plaintext, 0, prefix...)
+	case !endsWithinFrame && c.link.lane == LaneTransaction && c.link.transport.datagrams.Load() != nil:
+		var keyFrame frame
+		c.sender, keyFrame = startSession(c.link)
+		c.appendFrame(keyFrame)
+	}
 	_, err := c.Write(c.plaintext)
-	c.plaintext = c.plaintext[:0]
+	c.plaintext, c.isWithinFrame = c.plaintext[:0], endsWithinFrame
 	return err
 }
 
-func (c *connection) appendFrame(f frame) {
-	c.appendHeader(f)
-	c.plaintext = append(c.plaintext, f.payload...)
-}
+func (c *connection) appendHeader(f frame) { c.plaintext = appendHeader(c.plaintext, f) }
+
+func (c *connection) appendFrame(f frame) { c.plaintext = appendFrame(c.plaintext, f) }
 
 // tryFlush never blocks. If isComplete is false, writeFrames sends the remainder.
 func (c *connection) tryFlush() (isComplete bool, err error) {
-	if err := c.moveToSocket(); err != nil {
+	if err := c.moveToSocket(false); err != nil {
 		return false, err
 	}
 	return c.socket.tryFlush()
@@ -140,17 +179,17 @@ func (c *connection) writeFrames(frames []frame) error {
 		for len(c.plaintext)+len(remaining) > maxBufferedBytes {
 			count := max(maxBufferedBytes-len(c.plaintext), 0)
 			c.plaintext, remaining = append(c.plaintext, remaining[:count]...), remaining[count:]
-			if err := c.flush(); err != nil {
+			if err := c.flush(true); err != nil {
 				return err
 			}
 		}
 		c.plaintext = append(c.plaintext, remaining...)
 	}
-	return c.flush()
+	return c.flush(false)
 }
 
-func (c *connection) flush() error {
-	if err := c.moveToSocket(); err != nil {
+func (c *connection) flush(endsWithinFrame bool) error {
+	if err := c.moveToSocket(endsWithinFrame); err != nil {
 		return err
 	}
 	return c.socket.flush()

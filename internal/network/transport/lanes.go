@@ -49,7 +49,7 @@ func (t *Transport) SendWithInlineLimit(lane Lane, to base.NodeID, payload []byt
 
 // Receive sets the handler of a lane; earlier messages are dropped. The handler owns payload. It
 // is called serially for one sender and concurrently for different senders. While it blocks,
-// nothing more is read from that sender on that lane.
+// nothing more is read from that sender on that lane, and on LaneTransaction perhaps no datagram of any sender.
 func (t *Transport) Receive(lane Lane, handler func(from base.NodeID, payload []byte)) {
 	t.receivers[lane].Store(&handler)
 }

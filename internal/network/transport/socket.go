@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -105,6 +106,13 @@ func newUnregisteredSocket(connection net.Conn) *socket {
 	return s
 }
 
+// setKeepAliveIdleTime sets the silence after which TCP starts to probe the peer.
+func (s *socket) setKeepAliveIdleTime(idleTime time.Duration) {
+	if connection, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = connection.SetKeepAlivePeriod(idleTime) // fails only for a closed socket
+	}
+}
+
 func (s *socket) Close() error {
 	s.unregister()
 	return s.Conn.Close()
@@ -168,6 +176,9 @@ func (s *socket) writeAll(data []byte) (total int, err error) {
 func (s *socket) tryFlush() (isComplete bool, err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if len(s.pending) == 0 {
+		return true, nil
+	}
 	count, err := s.writer.run(s.raw.Write, s.pending, false)
 	s.pending = s.pending[:copy(s.pending, s.pending[count:])]
 	return len(s.pending) == 0, err

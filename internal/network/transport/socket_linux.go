@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"time"
 	"unsafe"
 
@@ -12,6 +14,13 @@ import (
 func (s *socket) setUnacknowledgedTimeout(timeout time.Duration) {
 	_ = s.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}
+
+// delayAcknowledgements makes TCP wait for a write that can carry the next acknowledgement.
+func (s *socket) delayAcknowledgements() {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 	})
 }
 
@@ -48,4 +57,22 @@ func pollNonblocking(descriptors []unix.PollFd) int {
 	var timeout unix.Timespec
 	count, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(descriptors))), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return int(count)
+}
+
+// Send bypasses the scheduler as transferNonblocking does. A dual-stack socket takes both address families.
+func (s udpConn) Send(datagram []byte, to netip.AddrPort) error {
+	address := unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: to.Addr().As16()}
+	if to.Addr().Is4() {
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: to.Addr().As4()}
+	}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&address.Port))[:], to.Port()) // Both families have it at this offset.
+	var errno unix.Errno
+	err := s.raw.Control(func(descriptor uintptr) {
+		_, _, errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(datagram))), uintptr(len(datagram)),
+			0, uintptr(unsafe.Pointer(&address)), unix.SizeofSockaddrInet6)
+	})
+	if errno != 0 {
+		return errno
+	}
+	return err
 }

@@ -3,6 +3,8 @@
 package transport
 
 import (
+	"net"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -11,6 +13,9 @@ import (
 
 // setUnacknowledgedTimeout does nothing, because TCP_USER_TIMEOUT exists only on Linux.
 func (s *socket) setUnacknowledgedTimeout(time.Duration) {}
+
+// delayAcknowledgements does nothing, because TCP_QUICKACK exists only on Linux.
+func (s *socket) delayAcknowledgements() {}
 
 func (s *socket) getSendProgress() SendProgress { return SendProgress{} }
 
@@ -26,4 +31,9 @@ func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
 func pollNonblocking(descriptors []unix.PollFd) int {
 	count, _ := unix.Poll(descriptors, 0)
 	return count
+}
+
+func (s udpConn) Send(datagram []byte, to netip.AddrPort) error {
+	_, err := s.Conn.(*net.UDPConn).WriteToUDPAddrPort(datagram, to)
+	return err
 }

@@ -1,4 +1,4 @@
-// Package transport carries all traffic between nodes on one TCP port, with optional mutual TLS.
+// Package transport carries all traffic between nodes on one port, with optional mutual TLS.
 //
 // It offers three services: lanes (Send and Receive), which carry ordered, lossy messages and
 // never block the sender; streams (OpenStream and HandleStream) for bulk data; and typed calls
@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,10 @@ var ErrIncompatibleVersion = errors.New("the nodes run incompatible releases")
 type Options struct {
 	// Dial returns a *net.TCPConn or a MemoryConn. The default is that of net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// ListenDatagrams opens a UDP socket. The default is that of the operating system.
+	ListenDatagrams func(address netip.AddrPort) (DatagramConn, error)
+	// MinDatagramNodeCount, unless 0, replaces defaultMinDatagramNodeCount.
+	MinDatagramNodeCount int
 	// LookupHost, unless nil, returns the IP addresses of a host name for ExpandAddress.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// Resolve returns the peer address of a node, or "" if it is unknown. It is called before each dial.
@@ -71,6 +76,8 @@ type Options struct {
 	maxHandshakeCount int
 	// switchTimeout lets a test replace the constant.
 	switchTimeout time.Duration
+	// isDatagramBlocked lets a test inspect and lose the datagrams that are sent.
+	isDatagramBlocked func(datagram []byte) bool
 }
 
 type identity struct {
@@ -104,6 +111,9 @@ type Transport struct {
 	callListener   *connectionQueue
 	refusalLog     rate.Sometimes
 
+	enableDatagramsOnce sync.Once
+	datagrams           atomic.Pointer[datagramSocket] // nil until EnableDatagrams
+
 	mu                sync.Mutex
 	peerDownCallbacks []func(base.NodeID)
 	// handshaking lists the accepted sockets that have not finished their handshake, oldest first.
@@ -118,6 +128,9 @@ func New(listener net.Listener, options Options) *Transport {
 	}
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
+	}
+	if options.ListenDatagrams == nil {
+		options.ListenDatagrams = listenUDP
 	}
 	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64()}
 	t.FailureDetector = NewFailureDetector(t.readActivity)

@@ -67,8 +67,10 @@ type StateMachine interface {
 
 // Prefetcher is a StateMachine that can load the keys of commands before they commit.
 type Prefetcher interface {
-	// Prefetch must not block. It is called concurrently with Apply, while reads often miss memory.
-	// commands stays valid after the call.
+	// TryStartPrefetch is called while reads often miss memory. If it reports true, one call of Prefetch follows.
+	// Both run concurrently with Apply, and must not block.
+	TryStartPrefetch() bool
+	// Prefetch may use commands after it has returned.
 	Prefetch(commands iter.Seq[[]byte])
 }
 

@@ -72,7 +72,7 @@ func (b *applyBacklog) sendWithheld() bool {
 
 // queueApply starts a task at each membership change, so that a task can be committed after any entry.
 func (b *applyBacklog) queueApply(entries []raftpb.Entry) {
-	task := &ApplyTask{entries: make([]committedEntry, 0, len(entries))}
+	task := newApplyTask(len(entries))
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Type == raftpb.EntryConfChangeV2 {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,6 +27,8 @@ type ApplyTask struct {
 	locations []entryLocation
 	byteCount int64
 	replica   *replica
+	// inlineEntries saves the allocation of entries for a task with one entry.
+	inlineEntries [1]committedEntry
 }
 
 type committedEntry struct {
@@ -34,6 +37,12 @@ type committedEntry struct {
 	// proposed is nil unless the proposers wait on this node.
 	proposed *proposedEntry
 	replies  [][]byte
+}
+
+func newApplyTask(entryCount int) *ApplyTask {
+	task := &ApplyTask{}
+	task.entries = slices.Grow(task.inlineEntries[:0], entryCount)
+	return task
 }
 
 func (t *ApplyTask) addEntry(entry *raftpb.Entry, proposed *proposedEntry) {

@@ -48,7 +48,7 @@ type catchUpSender struct {
 }
 
 func (r *replica) getProgress(follower base.ReplicaID) (result tracker.Progress) {
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	r.getRaft().WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == uint64(follower) {
 			result = progress
 		}
@@ -70,7 +70,7 @@ func (s *catchUpSender) hasStream(follower base.ReplicaID) bool {
 func (s *catchUpSender) updateStreams() {
 	if s.log.hasMissedEntry {
 		s.log.hasMissedEntry = false
-		s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		s.getRaft().WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if follower := base.ReplicaID(id); s.needsOldEntries(follower, progress.Next) && !s.hasStream(follower) {
 				s.streams = append(s.streams, &catchUpStream{replica: s.replica, follower: follower, window: &s.core.getPeer(follower.Node()).catchUp})
 			}

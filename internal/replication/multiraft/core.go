@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
@@ -63,6 +64,8 @@ type CoreConfig struct {
 	FailureDetector *transport.FailureDetector
 	// IsPacketBound, unless nil, is transport.Transport.IsPacketBound.
 	IsPacketBound func() bool
+	// Admission slows live writes down for a starved catch-up. It may be nil.
+	Admission *pace.AdmissionController
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.
@@ -112,11 +115,12 @@ type Core struct {
 	// hedgeTime is when the unanswered quorum checks are next examined, or 0.
 	hedgeTime time.Duration
 
-	confirmationRound uint64
-	suspendedUntil    time.Duration
-	isHandingOver     bool
-	rebuildingUntil   time.Duration
-	transferCount     int
+	fastPathEntryCount uint64
+	confirmationRound  uint64
+	suspendedUntil     time.Duration
+	isHandingOver      bool
+	rebuildingUntil    time.Duration
+	transferCount      int
 	// divergence wraps ErrDiverged once a leader has contradicted an applied entry.
 	divergence error
 }
@@ -188,8 +192,8 @@ func (c *Core) GetDeadline() time.Duration {
 
 // TakeCompleted returns the requests that have an outcome. The caller completes each of them.
 func (c *Core) TakeCompleted() []Completer {
-	completed := c.completed
-	c.completed = nil
+	completed := append([]Completer(nil), c.completed...)
+	c.completed = slices.Delete(c.completed, 0, len(completed))
 	return completed
 }
 

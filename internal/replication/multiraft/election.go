@@ -129,7 +129,7 @@ func (e *electionTimer) runElectionTimer() {
 		for _, id := range e.membership.voters {
 			e.sendCommitNotice(id, e.log.appliedIndex)
 		}
-		_ = e.node.Campaign()
+		_ = e.getRaft().Campaign()
 		e.markDirty()
 		e.retryDelay = min(2*e.retryDelay, maxElectionRetry)
 	}
@@ -162,7 +162,7 @@ func (r *replica) getSuccessorOffset() int { return int(r.group.Shard() / 8) }
 
 func (e *electionTimer) forgetLeader() {
 	if e.install == nil {
-		_ = e.node.ForgetLeader()
+		_ = e.getRaft().ForgetLeader()
 		e.markDirty()
 	}
 }
@@ -238,10 +238,10 @@ func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 		case r.isLeader() && id != 0:
 			r.leadership.isQuiescent = false
 			if !isUp {
-				r.node.ReportUnreachable(uint64(id))
+				r.getRaft().ReportUnreachable(uint64(id))
 				r.lag.setCurrent(id, false)
 				if r.node.BasicStatus().LeadTransferee == uint64(id) {
-					r.node.TransferLeader(uint64(r.id)) // This aborts the transfer, which blocks proposals.
+					r.getRaft().TransferLeader(uint64(r.id)) // This aborts the transfer, which blocks proposals.
 				}
 			}
 		case !isUp && r.leader.Node() == node:

@@ -84,6 +84,7 @@ func (c *Core) RecoverReplicaAfter(succession Succession, group base.GroupID, id
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", group, err)
 	}
+	r.fastPath.leave()
 	r.processOutput()
 	lastValidIndex := r.findLastValidIndex(succession)
 	if lastValidIndex < r.lastIndex {

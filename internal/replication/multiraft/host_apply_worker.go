@@ -101,7 +101,9 @@ func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 			return err
 		}
 		if task.locations != nil && w.pool.host.config.Engine.IsPrefetchUseful() {
-			w.hosted.prefetchCommands(task)
+			if prefetcher := w.hosted.tryStartPrefetch(); prefetcher != nil {
+				prefetcher.Prefetch(task.yieldCommands)
+			}
 		}
 		for task.executedCount < len(task.entries) {
 			if w.writtenBytes+w.replyBytes >= 2*maxApplyBatchBytes {

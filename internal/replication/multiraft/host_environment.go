@@ -45,7 +45,7 @@ func (e hostEnvironment) RemoveLogBefore(segment uint32) {
 }
 
 func (e hostEnvironment) PrefetchEntries(group base.GroupID, entries []raftpb.Entry) {
-	e.host.announced = append(e.host.announced, announcedEntries{group, entries})
+	e.host.announceEntriesLocked(group, entries)
 }
 
 func (e hostEnvironment) Apply(task *ApplyTask) {

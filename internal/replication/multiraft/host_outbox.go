@@ -82,12 +82,12 @@ func (h *Host) queueBatch(to base.NodeID, batch []byte) (spare []byte) {
 func (h *Host) unlockAndSend() {
 	unsent := append(make([]*outbox, 0, 16), h.unsent...)
 	h.unsent = h.unsent[:0]
-	announced := h.takeAnnouncedLocked()
-	now := h.core.now
+	announced, now := h.announced, h.core.now
+	h.announced = nil
 	h.coreMutex.Unlock()
 	h.shardPool.dispatch(now)
 	for _, queue := range unsent {
 		queue.send(true)
 	}
-	h.prefetchEntries(announced)
+	prefetchEntries(announced)
 }

@@ -37,10 +37,12 @@ type hostedReplica struct {
 	applyQueue
 }
 
-func (r *hostedReplica) prefetchCommands(task *ApplyTask) {
-	if prefetcher := r.prefetcher.Load(); prefetcher != nil {
-		(*prefetcher).Prefetch(task.yieldCommands)
+// tryStartPrefetch returns a Prefetcher whose Prefetch must be called, or nil.
+func (r *hostedReplica) tryStartPrefetch() Prefetcher {
+	if prefetcher := r.prefetcher.Load(); prefetcher != nil && (*prefetcher).TryStartPrefetch() {
+		return *prefetcher
 	}
+	return nil
 }
 
 // Changes returns a channel that is closed at the next change of any replica's status. Call it

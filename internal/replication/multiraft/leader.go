@@ -105,8 +105,11 @@ func (l *leadership) tickLeader(handOverBudget *int) {
 		return
 	}
 	l.isQuiescent = !isTransferring && l.hardState.Commit == l.lastIndex && l.membership.hasQuorum(l.core.isUp)
+	if l.fastPath.tryTick() {
+		return
+	}
 	l.examineFollowers()
-	l.node.Tick()
+	l.getRaft().Tick()
 	l.markDirty()
 }
 
@@ -114,7 +117,7 @@ func (l *leadership) tickLeader(handOverBudget *int) {
 func (l *leadership) examineFollowers() {
 	l.retainedIndex, l.needsResponses = 0, false
 	var silent []uint64
-	l.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+	l.getRaft().WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := base.ReplicaID(raftID)
 		if id == l.id || !l.core.isUp(id) {
 			return
@@ -234,7 +237,7 @@ func (l *leadership) proposeChange(changes []raftpb.ConfChangeSingle) {
 	if len(changes) > 0 {
 		change.Context = binary.AppendUvarint(nil, l.target.Version)
 	}
-	if l.node.ProposeConfChange(change) == nil {
+	if l.getRaft().ProposeConfChange(change) == nil {
 		l.markDirty()
 		l.processOutput()
 		l.changeIndex = l.lastIndex
@@ -276,6 +279,6 @@ func (l *leadership) transferLeadership(budget *int) bool {
 		return false
 	}
 	*budget = max(*budget-1, 0)
-	l.node.TransferLeader(uint64(successor))
+	l.getRaft().TransferLeader(uint64(successor))
 	return true
 }

@@ -98,6 +98,7 @@ func (w *logWriter) truncateLog() {
 		return
 	}
 	for _, r := range w.core.ordered {
+		r.fastPath.leave()
 		r.log.compact(r.log.findLastIndexBefore(firstKept))
 	}
 	w.segments = slices.DeleteFunc(w.segments, func(segment segmentSize) bool { return segment.number < firstKept })

@@ -119,6 +119,18 @@ func (w *logWriter) writeEntries(r *replica, entries []raftpb.Entry, mustSync bo
 	}
 }
 
+// listUnsyncedEntries returns the entries that wait for a sync and extend the durable log of r.
+func (w *logWriter) listUnsyncedEntries(r *replica) (entries []raftpb.Entry) {
+	for _, write := range [2]*logWrite{w.current, w.next} {
+		for _, pending := range write.appends {
+			if pending.replica == r {
+				entries = append(entries, pending.entries...)
+			}
+		}
+	}
+	return slices.DeleteFunc(entries, func(entry raftpb.Entry) bool { return entry.Index <= r.log.getLastIndex() })
+}
+
 // appendLocatedEntries appends entries to payload, and their locations, relative to payload, to locations.
 func appendLocatedEntries(payload []byte, locations []entryLocation, entries []raftpb.Entry) ([]byte, []entryLocation) {
 	for index := range entries {
@@ -241,6 +253,7 @@ func (w *logWriter) FinishLogWrite(position raftlog.Position) {
 		locations = locations[len(pending.entries):]
 		if !pending.replica.isRemoved {
 			pending.replica.deliverResponses(pending.responses)
+			pending.replica.markDirty()
 		}
 	}
 	w.core.completed = append(w.core.completed, write.waiters...)

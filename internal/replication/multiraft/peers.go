@@ -307,6 +307,9 @@ func (t *peerTable) tickPeers() {
 	t.updateAvailability()
 	for _, p := range t.orderedPeers {
 		p.catchUp.resetIfIdle(t.core.now)
+		if p.catchUp.isStarved() {
+			t.core.Admission.YieldNetwork()
+		}
 		p.isHeard = p.isHeard && !t.core.FailureDetector.IsDown(p.id, p.heardTime, t.core.now)
 		t.updatePeer(p)
 		if (p.isNeeded || t.core.now < p.requestUntil) && t.core.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {
@@ -349,8 +352,12 @@ func (t *peerTable) sendSignal(to base.ReplicaID, item signal) {
 
 func (t *peerTable) sendRaftMessage(group base.GroupID, message *raftpb.Message) {
 	if p := t.getPeer(base.ReplicaID(message.To).Node()); p.isUp {
-		t.queueItem(p, appendRaftItem(t.openBatch(p), group, message))
+		t.queueRaftMessage(p, group, message)
 	}
+}
+
+func (t *peerTable) queueRaftMessage(p *peer, group base.GroupID, message *raftpb.Message) {
+	t.queueItem(p, appendRaftItem(t.openBatch(p), group, message))
 }
 
 // startRound makes the next Flush send every open batch. In rounds, the reply to a later quorum check

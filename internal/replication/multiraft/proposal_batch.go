@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
@@ -20,6 +22,8 @@ type proposalBatch struct {
 	proposals  []*Proposal
 	data       []byte
 	submitTime time.Duration
+	// entries holds the entry that starts with this batch while it is being logged.
+	entries [1]raftpb.Entry
 
 	// count and byteCount are the sizes to allocate.
 	count, byteCount int
@@ -51,6 +55,7 @@ func (e *proposalEncoder) encode(proposals []*Proposal) (batches []*proposalBatc
 	if e.open == nil {
 		e.open = map[base.GroupID]*proposalBatch{}
 	}
+	batches = make([]*proposalBatch, 0, min(len(proposals), maxRoundCount))
 	// Other cores wrote the proposals. In a loop without branches, their cache misses overlap.
 	for _, proposal := range proposals {
 		e.prefetchSum += int(proposal.Group) + len(proposal.Command)

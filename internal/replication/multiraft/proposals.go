@@ -178,9 +178,10 @@ func (q *proposalQueue) proposeEntry() bool {
 		q.filterBatch(batch, checkOrder)
 		data, proposals = append(data, batch.data[len(entryPrefix):]...), append(proposals, batch.proposals...)
 	}
-	// Raft assigns the term and the index in place.
-	entries := []raftpb.Entry{{Data: data}}
-	if q.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(q.id), Entries: entries}) != nil {
+	// The term and the index are assigned in place.
+	entries := q.queued[0].entries[:]
+	entries[0] = raftpb.Entry{Data: data}
+	if !q.fastPath.tryPropose(entries) && q.getRaft().Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(q.id), Entries: entries}) != nil {
 		return false
 	}
 	q.lastProposedTerm = entries[0].Term

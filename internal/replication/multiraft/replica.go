@@ -47,6 +47,7 @@ type replica struct {
 	target        Target
 
 	// Each part does one job for the replica, and refers back to it.
+	fastPath     fastPath
 	proposals    proposalQueue
 	quorumChecks confirmationQueue
 	election     electionTimer
@@ -135,7 +136,7 @@ func (c *Core) addReplica(group base.GroupID, stored *storedReplica, members mem
 	}
 	r.proposals.replica, r.quorumChecks.replica, r.election.replica, r.leadership.replica = r, r, r, r
 	r.lag.replica, r.backlog.replica, r.fetcher.replica, r.catchUp.replica, r.receiver.replica = r, r, r, r, r
-	r.lag.isCatchingUp = true
+	r.fastPath.replica, r.lag.isCatchingUp = r, true
 	c.replicas[group] = r
 	c.ordered = slices.Insert(c.ordered, c.findOrderedIndex(group), r)
 	r.replayCommitted(max(stored.applied.Index, r.log.compactedIndex), stored.changes)
@@ -209,17 +210,21 @@ func (r *replica) publishStatus() {
 
 // stepRaft passes message to Raft. Raft returns an error only for a message that it ignores.
 func (r *replica) stepRaft(message *raftpb.Message) {
-	_ = r.node.Step(*message)
+	_ = r.getRaft().Step(*message)
 	r.markDirty()
 }
 
 // processOutput carries out everything that Raft has ready.
 func (r *replica) processOutput() {
-	for !r.isRemoved && r.install == nil && r.node.HasReady() {
-		r.processReady(nil)
-	}
 	if r.isRemoved {
 		return
+	}
+	if r.fastPath.isActive {
+		r.fastPath.processProgress()
+	} else {
+		for r.install == nil && r.node.HasReady() {
+			r.processReady(nil)
+		}
 	}
 	r.leadership.allowsEmptyAppend = false
 	r.catchUp.updateStreams()
@@ -321,7 +326,9 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	case from == r.leader:
 		r.election.leaderQueryTime = r.core.now + leaderQueryInterval
 	}
-	r.stepRaft(message)
+	if !r.fastPath.tryReceive(message) {
+		r.stepRaft(message)
+	}
 }
 
 // isExpired reports whether timeout has passed since start.

@@ -43,6 +43,8 @@ type replicaLog struct {
 	chunk []raftpb.Entry
 	// hasMissedEntry is set when Raft asks for an entry that is not in memory.
 	hasMissedEntry bool
+	// hiddenCount entries at the end of the log are hidden from Raft while fastPath replays them.
+	hiddenCount uint64
 
 	initialHardState raftpb.HardState
 	initialConfState raftpb.ConfState
@@ -71,7 +73,7 @@ func (l *replicaLog) InitialState() (raftpb.HardState, raftpb.ConfState, error) 
 func (l *replicaLog) FirstIndex() (uint64, error) { return l.compactedIndex + 1, nil }
 
 // LastIndex implements raft.Storage.
-func (l *replicaLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
+func (l *replicaLog) LastIndex() (uint64, error) { return l.getLastIndex() - l.hiddenCount, nil }
 
 // Term implements raft.Storage.
 func (l *replicaLog) Term(index uint64) (uint64, error) {
@@ -144,6 +146,16 @@ func (l *replicaLog) evictApplied() {
 	l.unapplied = l.unapplied[min(l.appliedIndex+1-l.unapplied[0].Index, uint64(len(l.unapplied))):]
 	if len(l.unapplied) == 0 {
 		l.unapplied = nil
+	}
+}
+
+// evictAppliedInPlace is evictApplied for a caller that knows of no other reference to the entries. It reuses a small array.
+func (l *replicaLog) evictAppliedInPlace() {
+	const maxReusedCount = 16
+	if cap(l.unapplied) > maxReusedCount {
+		l.evictApplied()
+	} else {
+		l.unapplied = slices.Delete(l.unapplied, 0, int(l.appliedIndex-l.getLastEvictedIndex()))
 	}
 }
 

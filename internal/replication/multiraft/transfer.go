@@ -175,6 +175,7 @@ func (c *Core) ReportDamage(group base.GroupID, isHalted bool) {
 }
 
 func (s *stateReceiver) markDamaged(isHalted bool) {
+	s.fastPath.leave()
 	if isHalted {
 		if !s.isHalted {
 			s.isHalted, s.haltIndex = true, s.lastIndex
@@ -251,6 +252,7 @@ func (s *stateReceiver) considerOffer(offer *Offer) {
 	if err != nil || s.core.divergence != nil {
 		return
 	}
+	s.fastPath.leave()
 	s.processOutput()
 	// A leader of an earlier term than the sender's may lack the state's entries, and must not be told of them.
 	if s.leader != 0 && !s.isLeader() && offer.Term <= s.hardState.Term {

@@ -129,7 +129,7 @@ func TestThirdTransferOfAChainIsNotPaced(t *testing.T) {
 }
 
 // The changes take 500,000 of 600,000 free bytes. They are refused, so that deletions can still free the disk.
-func TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum(t *testing.T) {
+func TestLimitBacklogThatBarelyFitsCompletesNoQuorum(t *testing.T) {
 	services := startServices(t, 600_000)
 	for _, service := range services {
 		changeKeys(t, service, 1, 0, 1)

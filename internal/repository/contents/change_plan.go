@@ -1,10 +1,13 @@
 package contents
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
 	"sort"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -16,6 +19,9 @@ const (
 	exactComparisonBytes = 64 << 20
 	pieceOpenBytes       = 8 << 10
 )
+
+// maxPrefetchCount bounds the lookups of prefetchValues.
+const maxPrefetchCount = 64
 
 // comparisonPlan says which records of two overlapping shards can differ.
 type comparisonPlan struct {
@@ -36,8 +42,12 @@ type shardPlan struct {
 	// unloggedKeys has the sorted keys of the records whose resolved state is not their stored one, or may not be: those
 	// with a committed intent, those that are due, and stagedCommits. They can change while no piece has them.
 	unloggedKeys [][]byte
+	// prefetched has the stored state of some unloggedKeys. That of an absent record is nil.
+	prefetched map[string][]byte
 	// The pieces before optionalEnd are read only for a record whose state must be known.
 	optionalEnd, scanStart int
+	// isMerged is set if the scanned pieces of the other cut have every key of those from optionalEnd on, which are then read in one pass.
+	isMerged bool
 	// scansOnlyNewWrites is set if the leader of the other cut has exported the scanned piece. The change log of any
 	// other replica may add records that were last written before that cut.
 	scansOnlyNewWrites bool
@@ -64,15 +74,54 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 		return plan, nil
 	}
 	newer.optionalEnd = newer.scanStart
-	if options.MayRepeat && !older.isSmall() {
+	if options.MayRepeat && (options.AvoidsBefore || !older.isSmall()) {
 		older.optionalEnd = older.scanStart
 		if newer.scanStart < len(newer.shard.Pieces) {
 			// A merged piece also has records from before the older cut, which must not be reported again.
 			older.optionalEnd = older.findPiecesAfter(newer.shard.Pieces[newer.scanStart].AfterIndex)
+			older.isMerged = true
 			newer.scansOnlyNewWrites = newer.shard.Term == older.shard.Term && newer.shard.Pieces[newer.scanStart].Pack.SnapshotID == after.Manifest.ID
 		}
 	}
-	return plan, nil
+	if options.AvoidsBefore {
+		err = newer.prefetchValues(ctx, slots)
+	}
+	return plan, err
+}
+
+// prefetchValues concurrently reads the values that are due or have a committed increment, unless they are so many that
+// a pass is cheaper. A scan would take several round trips for each, one after the other.
+func (p *shardPlan) prefetchValues(ctx context.Context, slots slotRange) error {
+	var keys [][]byte
+	for _, pending := range p.effects {
+		if pending.effect.Kind == record.EffectIncrement {
+			keys = append(keys, pending.recordKey)
+		}
+	}
+	for _, key := range p.state.due.Keys {
+		keys = append(keys, record.AppendValueKey(nil, key))
+	}
+	if keys = selectKeys(sortKeys(keys), slots); len(keys) > maxPrefetchCount {
+		return nil
+	}
+	values := make([][]byte, len(keys))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(2 * lookupParallelism)
+	for index, key := range keys {
+		lookups.Go(func() error {
+			data, isFound, err := p.snapshot.lookUpRecord(ctx, p.shard.Pieces, key)
+			if isFound {
+				values[index] = bytes.Clone(data)
+			}
+			return err
+		})
+	}
+	err := lookups.Wait()
+	p.prefetched = make(map[string][]byte, len(keys))
+	for index, key := range keys {
+		p.prefetched[string(key)] = values[index]
+	}
+	return p.snapshot.wrapError(p.shard.ID, err)
 }
 
 // narrowToIncrements restricts two plans, in either order, to the pieces between their cuts. It reports whether that is possible.
@@ -93,12 +142,17 @@ func (s *Snapshot) newShardPlan(ctx context.Context, slots slotRange, includesID
 	if plan.state, err = s.getPendingState(ctx, id); err != nil {
 		return nil, err
 	}
-	if plan.resolution, err = s.getResolution(ctx, id, plan.state); err != nil {
-		return nil, err
-	}
+	var resolving errgroup.Group
+	resolving.Go(func() (err error) {
+		plan.resolution, err = s.getResolution(ctx, id, plan.state)
+		return err
+	})
 	plan.shard, err = s.ReadShard(ctx, id)
 	if err == nil && includesIDs {
 		plan.stagedCommits, err = s.findStagedCommits(ctx, plan.shard.Pieces, &plan.state.Header, slots)
+	}
+	if err := resolving.Wait(); err != nil {
+		return nil, err
 	}
 	keys := slices.Collect(maps.Values(plan.stagedCommits))
 	for _, pending := range plan.effects {
@@ -163,6 +217,14 @@ func countLogicalBytes(pieces []repository.Piece) (byteCount int64) {
 		byteCount += piece.LogicalBytes
 	}
 	return byteCount
+}
+
+// countLookupParts returns the number of slot ranges that hides the latency of a standby's lookups, which each range makes in order.
+func (c comparisonPlan) countLookupParts() int {
+	if c.after.snapshot.grantDelegate == nil {
+		return 1
+	}
+	return min(lookupParallelism, 1+(len(c.before.unloggedKeys)+len(c.after.unloggedKeys))/2)
 }
 
 func (c comparisonPlan) countScannedBytes() int64 {

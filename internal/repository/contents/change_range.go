@@ -91,6 +91,9 @@ func (r *rangeComparison) compareRecord() (isChanged bool, err error) {
 	if change.Kind.IsTransaction() && !r.after.plan.scansOnlyNewWrites {
 		mustBeKnown = true
 	}
+	if r.scan.options.AvoidsBefore && (change.Kind == record.KindValue || change.After.Exists()) {
+		mustBeKnown = false
+	}
 	var isKnown bool
 	if change.Before, isKnown, err = r.before.readRecord(change.RecordKey, mustBeKnown); err != nil {
 		return false, err
@@ -151,13 +154,17 @@ func (c comparisonPlan) newReaders(ctx context.Context, slots slotRange) (before
 
 func (p *shardPlan) newReader(ctx context.Context, slots slotRange) *shardReader {
 	pieces, upperBound := p.shard.Pieces, record.AppendKey(nil, slots.end, record.KindHeader, nil)
-	return &shardReader{
+	reader := &shardReader{
 		plan: p, unloggedKeys: selectKeys(p.unloggedKeys, slots),
 		resolver: recordResolver{slots: slots, state: &p.state.ShardState, cut: cutReader{ctx, p.snapshot}, resolution: p.resolution},
 		scanned:  p.snapshot.newChainIterator(ctx, pieces[p.scanStart:], slots, readsEveryRecord, upperBound),
 		required: p.snapshot.newChainSeeker(ctx, pieces[p.optionalEnd:p.scanStart], slots),
 		optional: p.snapshot.newChainSeeker(ctx, pieces[:p.optionalEnd], slots),
 	}
+	if required := reader.required; p.isMerged {
+		required.groups, required.unopened = []*chainIterator{p.snapshot.newChainIterator(ctx, required.unopened, slots, readsEveryRecord, upperBound)}, nil
+	}
+	return reader
 }
 
 func (s *shardReader) wrapError(err error) error {
@@ -176,7 +183,8 @@ func (s *shardReader) readRecord(recordKey []byte, mustBeKnown bool) (state Reco
 	isReplaced := hasEffect && resolver.effects[0].effect.Kind != record.EffectIncrement
 	found, err := seekRecord(s.scanned, recordKey)
 	s.wasWritten = found != nil || hasEffect
-	if found == nil && err == nil && !isReplaced {
+	prefetched, isPrefetched := s.plan.prefetched[string(recordKey)]
+	if found == nil && err == nil && !isReplaced && !isPrefetched {
 		found, err = s.required.findRecord(recordKey)
 		if found == nil && err == nil && s.plan.optionalEnd > 0 {
 			if !mustBeKnown {
@@ -186,7 +194,9 @@ func (s *shardReader) readRecord(recordKey []byte, mustBeKnown bool) (state Reco
 		}
 	}
 	var exists bool
-	if err == nil {
+	if err == nil && isPrefetched {
+		exists, err = resolver.resolveValue(prefetched, prefetched != nil)
+	} else if err == nil {
 		exists, err = resolver.resolve(found)
 	}
 	if exists {

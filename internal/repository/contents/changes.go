@@ -54,6 +54,9 @@ type ChangeOptions struct {
 	// it is left empty, so a record that was written between the cuts is then reported even if it does not differ.
 	// IsNewCommit stays exact.
 	MayRepeat bool
+	// AvoidsBefore adds to MayRepeat, for a caller to which a repetition costs less than a read of the repository.
+	// Any record may then be repeated, except for the removal of an id, and IsNewCommit may be true for a repetition.
+	AvoidsBefore bool
 }
 
 // ScanChanges finds the records that differ between two cuts, which may be in either order, have any shard counts and be in
@@ -95,7 +98,8 @@ func (s *changeScan) compareShards(ctx context.Context, before, after *Snapshot,
 	}
 	parts, partContext := errgroup.WithContext(ctx)
 	slotCount := int(slots.end - slots.start)
-	partCount := min(slotCount, runtime.GOMAXPROCS(0), 1+int(plan.countScannedBytes()/minRangeBytes))
+	partCount := min(runtime.GOMAXPROCS(0), 1+int(plan.countScannedBytes()/minRangeBytes))
+	partCount = min(slotCount, max(partCount, plan.countLookupParts()))
 	memoryBytes := min(plan.estimateMemoryBytes(), scanMemoryBytes)
 	for index := range partCount {
 		part := slotRange{slots.start + base.Slot(slotCount*index/partCount), slots.start + base.Slot(slotCount*(index+1)/partCount)}

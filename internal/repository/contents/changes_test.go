@@ -71,6 +71,11 @@ func expectChanges(t *testing.T, before, after scannedCut, options ChangeOptions
 			if mayBeRepeated := options.MayRepeat && !change.Before.Exists(); !isSelected(key) || !isExact && !mayBeRepeated {
 				return fmt.Errorf("%s: change %+v is not selected, or does not fit the earlier record %q", description, change, patched[key])
 			}
+			if change.Kind.IsTransaction() && !change.After.Exists() && options.AvoidsBefore && !isExact {
+				if name := string(change.Name); after.commitKeys[name] != "" && before.commitKeys[name] == after.commitKeys[name] {
+					return fmt.Errorf("%s: the removal of id %q is repeated, although another bucket has it", description, name)
+				}
+			}
 			patched[key] = string(change.After.Encoded)
 			if change.IsNewCommit {
 				commitCounts[string(change.Name)]++
@@ -98,7 +103,7 @@ func expectChanges(t *testing.T, before, after scannedCut, options ChangeOptions
 		if hasMoved := beforeKey != "" && afterKey != "" && afterKey != beforeKey; hasMoved && !isOneHistory {
 			continue
 		}
-		if count := commitCounts[string(name)]; kind.IsTransaction() && (count > 1 || isNew != (count == 1)) {
+		if count := commitCounts[string(name)]; kind.IsTransaction() && !options.AvoidsBefore && (count > 1 || isNew != (count == 1)) {
 			t.Fatalf("%s: id %q has %d new commits, and is new: %t", description, name, count, isNew)
 		}
 	}
@@ -130,6 +135,7 @@ func TestChangesEqualTheDifferenceOfFullScans(t *testing.T) {
 				cuts = append(cuts, scanned)
 				everyKey, previous := regexp.MustCompile(""), cuts[max(index-1, 0)]
 				expectChanges(t, previous, cuts[index], ChangeOptions{EndSlot: base.SlotCount, IncludesIDs: true, MayRepeat: true}, everyKey)
+				expectChanges(t, cuts[max(index-1-index%3, 0)], cuts[index], ChangeOptions{EndSlot: base.SlotCount, IncludesIDs: true, MayRepeat: true, AvoidsBefore: true}, everyKey)
 				for range 3 {
 					options, selectedKeys := ChangeOptions{EndSlot: base.SlotCount, IncludesIDs: random.IntN(3) > 0, MayRepeat: random.IntN(2) == 0}, everyKey
 					if random.IntN(3) == 0 {

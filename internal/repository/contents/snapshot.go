@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -53,6 +54,10 @@ type Snapshot struct {
 	lookupTokens  chan struct{}
 	// delegate is nil unless DelegateQueries has set it.
 	delegate QueryFunc
+	// grantDelegate is nil unless DelegateGrantedIDs has set it.
+	grantDelegate GrantFunc
+	// stagedCommits has the result of findStagedCommits for each slotRange, because a followed cut is compared twice.
+	stagedCommits sync.Map
 }
 
 // Entry is one key of a snapshot. In a callback, its slices are valid during the call only.
@@ -85,7 +90,7 @@ func OpenLink(ctx context.Context, source *repository.Repository, link repositor
 func OpenManifest(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*Snapshot, error) {
 	snapshot := &Snapshot{
 		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes), exactComparisonBytes: exactComparisonBytes,
-		minSkippedBaseBytes: minSkippedBaseBytes,
+		minSkippedBaseBytes: MinSkippedBaseBytes,
 		chains:              repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
 		pendingStates:       repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
 		states:              make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
@@ -250,17 +255,26 @@ func (s *Snapshot) wrapError(id base.ShardID, err error) error {
 // ClockMillis, at which no key of ScanRecords has expired, and what Header.AddRestoreSource adds.
 func (s *Snapshot) GetHeader(ctx context.Context, start, end base.Slot) (record.Header, error) {
 	var combined record.Header
-	for index, slots := range s.splitByShard(slotRange{start, end}) {
+	headers, err := s.ListHeaders(ctx, start, end)
+	for index, header := range headers {
+		if index == 0 || header.ClockMillis < combined.ClockMillis {
+			combined.ClockMillis = header.ClockMillis
+		}
+		combined.AddRestoreSource(header)
+	}
+	return combined, err
+}
+
+// ListHeaders returns the headers of the shards that overlap the slots [start, end).
+func (s *Snapshot) ListHeaders(ctx context.Context, start, end base.Slot) (headers []record.Header, err error) {
+	for _, slots := range s.splitByShard(slotRange{start, end}) {
 		state, err := s.getState(ctx, s.findShard(slots.start))
 		if err != nil {
-			return record.Header{}, err
+			return nil, err
 		}
-		if index == 0 || state.Header.ClockMillis < combined.ClockMillis {
-			combined.ClockMillis = state.Header.ClockMillis
-		}
-		combined.AddRestoreSource(state.Header)
+		headers = append(headers, state.Header)
 	}
-	return combined, nil
+	return headers, nil
 }
 
 // ScanRecords visits the resolved records of the slots [start, end) in record-key order: the values

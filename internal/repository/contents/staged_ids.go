@@ -12,8 +12,24 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+// GrantFunc returns the transaction ids for which any shard has a grant: at least those of the ChangeOptions that include slot.
+type GrantFunc func(ctx context.Context, slot base.Slot) ([][]byte, error)
+
+// DelegateGrantedIDs spares a ScanChanges of a few slots the votes of all other shards. Call it before any read.
+func (s *Snapshot) DelegateGrantedIDs(delegate GrantFunc) {
+	s.grantDelegate, s.lookupTokens = delegate, make(chan struct{}, changeParallelism)
+}
+
 // listGrantedIDs returns the sorted record keys, in bucket 0, of the ids of slots for which any shard has a grant.
 func (s *Snapshot) listGrantedIDs(ctx context.Context, slots slotRange) ([][]byte, error) {
+	if s.grantDelegate != nil {
+		ids, err := s.grantDelegate(ctx, slots.start)
+		keys := make([][]byte, len(ids))
+		for index, id := range ids {
+			keys[index] = record.AppendTransactionKey(nil, id)
+		}
+		return selectKeys(sortKeys(keys), slots), err
+	}
 	keys, err := s.grantedIDs.loadValue(func() ([][]byte, error) {
 		keysByShard := make([][][]byte, s.Manifest.ShardCount)
 		loads, ctx := errgroup.WithContext(ctx)
@@ -51,6 +67,10 @@ func selectKeys(recordKeys [][]byte, slots slotRange) [][]byte {
 
 // findStagedCommits returns the record key of each id of slots whose record in chain is staged, and which its grants commit.
 func (s *Snapshot) findStagedCommits(ctx context.Context, chain []repository.Piece, header *record.Header, slots slotRange) (map[string][]byte, error) {
+	cached, _ := s.stagedCommits.Load(slots)
+	if recordKeys, isCached := cached.(map[string][]byte); isCached {
+		return recordKeys, nil
+	}
 	grantedIDs, err := s.listGrantedIDs(ctx, slots)
 	if err != nil {
 		return nil, err
@@ -71,6 +91,9 @@ func (s *Snapshot) findStagedCommits(ctx context.Context, chain []repository.Pie
 		if resolved != nil && !bytes.Equal(resolved, stored) {
 			recordKeys[string(id)] = bucket.AppendKey(nil, slot, id)
 		}
+	}
+	if s.grantDelegate != nil {
+		s.stagedCommits.Store(slots, recordKeys)
 	}
 	return recordKeys, nil
 }

@@ -34,6 +34,8 @@ var LatencyRoute = admin.Route[admin.Empty, Latency]{Method: http.MethodGet, Pat
 
 var listSamplesMethod = transport.Method[struct{}, []window.Sample]{Name: "console.samples"}
 
+var errNotMember = errors.New("the caller is not a member of this cluster")
+
 // Latency is the response of LatencyRoute.
 type Latency struct {
 	Time time.Time `json:"time"`
@@ -43,6 +45,8 @@ type Latency struct {
 	Nodes []SampledNode `json:"nodes"`
 	// Points has one element for each second with writes, oldest first.
 	Points []Point `json:"points"`
+	// Pauses covers all nodes, in no order.
+	Pauses []Pause `json:"pauses"`
 }
 
 // SampledNode is a node that was asked for its latency.
@@ -75,7 +79,7 @@ func HandleFiles(server *admin.Server) {
 func HandleLatency(server *admin.Server, peers *transport.Transport, getTopology func() *topology.Topology) {
 	listSamplesMethod.Handle(peers, func(_ context.Context, from base.NodeID, _ struct{}) ([]window.Sample, error) {
 		if from == 0 {
-			return nil, errors.New("the caller is not a member of this cluster")
+			return nil, errNotMember
 		}
 		return window.Default.ListSamples(), nil
 	})
@@ -85,7 +89,7 @@ func HandleLatency(server *admin.Server, peers *transport.Transport, getTopology
 		var mutex sync.Mutex
 		var calls sync.WaitGroup
 		var series [][]window.Sample
-		nodes := selectNodes(getTopology().Nodes)
+		nodes, pauses := selectNodes(getTopology().Nodes), []Pause{}
 		for index, node := range nodes {
 			calls.Go(func() {
 				// A node that does not answer is left out of SampledNodeCount.
@@ -95,9 +99,15 @@ func HandleLatency(server *admin.Server, peers *transport.Transport, getTopology
 					series, nodes[index].HasAnswered = append(series, samples), true
 				}
 			})
+			calls.Go(func() {
+				reported, _ := listPausesMethod.Call(ctx, peers, node.ID, struct{}{})
+				mutex.Lock()
+				defer mutex.Unlock()
+				pauses = append(pauses, reported...)
+			})
 		}
 		calls.Wait()
-		return Latency{Time: time.Now(), SampledNodeCount: len(series), Nodes: nodes, Points: mergeSeries(series)}, nil
+		return Latency{Time: time.Now(), SampledNodeCount: len(series), Nodes: nodes, Points: mergeSeries(series), Pauses: pauses}, nil
 	})
 }
 

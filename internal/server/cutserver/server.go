@@ -45,6 +45,7 @@ func Serve(ctx context.Context, cut *contents.Snapshot, listener net.Listener, a
 type singleNodeCluster struct{ topology *topology.Topology }
 
 func (c singleNodeCluster) GetTopology() *topology.Topology          { return c.topology }
+func (singleNodeCluster) CheckReply() error                          { return nil }
 func (singleNodeCluster) CheckServing() error                        { return nil }
 func (singleNodeCluster) GetMissedPause() *lease.MissedPause         { return nil }
 func (singleNodeCluster) GetID() base.NodeID                         { return nodeID }

@@ -401,4 +401,6 @@ func (c *testClient) expectClosed() {
 
 func (*fakeCluster) CheckServing() error { return nil }
 
+func (*fakeCluster) CheckReply() error { return nil }
+
 func (*fakeCluster) GetMissedPause() *lease.MissedPause { return nil }

@@ -33,6 +33,8 @@ type replyWriter struct {
 	// totalReceivedBytes is a result of getTotalReceivedBytes. It is current until the writer may have blocked.
 	totalReceivedBytes     uint64
 	isReceivedCountCurrent bool
+	// leaseErr is the result of Membership.CheckReply after the calls that are being encoded had finished.
+	leaseErr error
 
 	// Calls of one socket read share an arrival time, so metrics are updated once per run of them.
 	arrivalTime time.Time
@@ -49,6 +51,7 @@ func (w *replyWriter) run() {
 			return
 		}
 		w.checkDuration(calls[0])
+		w.leaseErr = w.connection.server.Membership.CheckReply()
 		pooled := bufferPool.Get().(*[]byte)
 		w.buffer = *pooled
 		for chunk := range slices.Chunk(calls, maxRecycledCount) {
@@ -161,6 +164,10 @@ func (w *replyWriter) encodeReply(call *call) {
 		w.appendEncoded(call.reply)
 	case err != nil:
 		w.encodeFailure(call, err)
+	case w.leaseErr != nil && call.isWrite:
+		w.encodeFailure(call, newReplyError("UNKNOWN The write may be lost: %v", w.leaseErr))
+	case w.leaseErr != nil:
+		w.encodeFailure(call, newReplyError("CLUSTERDOWN Not applied: %v", w.leaseErr))
 	case call.kind == callTransaction:
 		w.appendReply(call.version, &call.transaction.Reply)
 	case call.kind == callOperation:

@@ -59,6 +59,8 @@ var DefaultLimits = Limits{
 type Membership interface {
 	// CheckServing returns why the node must not answer clients, or nil. It must be cheap.
 	CheckServing() error
+	// CheckReply returns why the node must not send the results that are decided by now, or nil. It must be cheap.
+	CheckReply() error
 	GetMissedPause() *lease.MissedPause
 	GetID() base.NodeID
 	GetTopology() *topology.Topology

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net"
 
 	"github.com/lirawell/stillpoint/internal/cluster/system"
@@ -19,6 +20,7 @@ func (n *Node) serveAdmin() {
 		GetClusterID:     n.getClusterID,
 		UpdateRequestLog: (&requestLog{member: n.Member}).updateLog,
 		CheckReady:       n.checkReady,
+		CheckRoute:       n.checkRouteForRole,
 		RetryableErrors:  []error{system.ErrNotCoordinator},
 	})
 	n.Admin.SetStarting(true)
@@ -30,6 +32,8 @@ func (n *Node) serveAdmin() {
 func (n *Node) serveConsole() {
 	console.HandleFiles(n.Admin)
 	console.HandleLatency(n.Admin, n.Transport, n.Member.GetTopology)
+	pauses := console.NewPauseLog(n.Transport)
+	n.Go(func(ctx context.Context) { pauses.DetectPauses(ctx, n.Member.GetTopology) })
 }
 
 func (n *Node) getClusterID() string {

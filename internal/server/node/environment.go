@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -19,6 +21,9 @@ import (
 type Environment struct {
 	Listen func(network, address string) (net.Listener, error)
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	// ListenDatagrams and MinDatagramNodeCount are those of transport.Options, and may be zero.
+	ListenDatagrams      func(address netip.AddrPort) (transport.DatagramConn, error)
+	MinDatagramNodeCount int
 	// LookupHost may be nil if no name stands for several servers.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// FileSystem holds Config.DataDirectory.

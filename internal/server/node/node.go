@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/follow"
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
@@ -59,6 +60,7 @@ type Node struct {
 	Store          *kv.Service
 	Transactions   *txn.Service
 	Snapshots      *snapshot.Service
+	Follower       *follow.Service
 	Frontend       *frontend.Server
 	// OpenStateMachine opens the state machine of a shard.
 	OpenStateMachine multiraft.OpenStateMachineFunc

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lirawell/stillpoint/internal/backup/follow"
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 )
@@ -10,17 +11,22 @@ func (n *Node) loadCopyMarker() (err error) {
 	n.CopyMarker, err = recovery.LoadCopyMarker(n.Directory, n.Member.GetTopology)
 	if err == nil {
 		n.Member.SetCopyHandler(n.CopyMarker.Set)
+		n.Member.SetCopyMarkerSource(n.CopyMarker.IsSet)
 	}
 	return err
 }
 
-// startRestores lets the node stage, fence and coordinate restores, and recover lost shards.
+// startRestores lets the node stage, fence and coordinate restores, follow a primary, and recover lost shards.
 func (n *Node) startRestores() *recovery.Service {
 	service := restore.NewService(restore.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, Directory: n.Directory, Pacer: n.Pacer, Transport: n.Transport, Admin: n.Admin,
 		Store: n.Store, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, MemoryBytes: n.Config.MemoryBytes / 10, Logger: n.Logger,
 	})
 	n.Go(service.Run)
+	n.Follower = follow.NewService(follow.Config{
+		Member: n.Member, Host: n.Host, Transport: n.Transport, Store: n.Store, Snapshots: n.Snapshots, Restores: service,
+		Keys: n.Config.SnapshotKeys, MemoryBytes: n.Config.MemoryBytes / 10, Logger: n.Logger,
+	})
 	return recovery.Register(recovery.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, FileSystem: n.Environment.FileSystem, DataDirectory: n.Config.DataDirectory, Transport: n.Transport, Dial: n.Environment.Dial, Admin: n.Admin,
 		CopyMarker: n.CopyMarker, IsRestarted: n.Host.GetLogSequence() != 0, Restores: service, Snapshots: n.Snapshots, Store: n.Store, Transactions: n.Transactions, MemoryBytes: n.Config.MemoryBytes, Keys: n.Config.SnapshotKeys, Logger: n.Logger,

@@ -14,6 +14,7 @@ func (n *Node) startSnapshots() {
 	n.Snapshots = snapshot.NewService(snapshot.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, Store: n.Store, Transactions: n.Transactions, Transport: n.Transport, Pacer: n.Pacer, Memory: n.Budget.Backup,
 		IsCopyMarked: n.CopyMarker.IsSet, IsRedoPending: n.CopyMarker.IsRedoPending, Keys: n.Config.SnapshotKeys, Logger: n.Logger, Seed: n.Environment.Seed,
+		HasStandby: n.Member.HasStandby,
 	})
 	n.OnStop(n.Snapshots.Close)
 	n.Snapshots.RegisterRoutes(n.Admin)

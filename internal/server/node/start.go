@@ -40,6 +40,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.createRepositoryDirectory()
 	n.startSnapshots()
 	recoveries := n.startRestores()
+	n.startStandby()
 	n.startHost()
 	n.Go(recoveries.ResolveCopyMarker)
 

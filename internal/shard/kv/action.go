@@ -123,7 +123,7 @@ func AppendAction(command []byte, action *Action) []byte {
 	case ActionFinalize:
 		return base.AppendBytes(record.AppendParticipants(append(command, byte(action.Outcome)), action.Participants), action.Failure)
 	case ActionPrepare, ActionWrite:
-		return base.AppendBytes(AppendAttemptKeys(command, action.Predecessors), action.Operations)
+		return AppendOperationsField(AppendAttemptKeys(command, action.Predecessors), action.Operations, action.WriteSet)
 	default:
 		return command
 	}
@@ -179,7 +179,7 @@ func (a *Action) read(decoder *base.Decoder) {
 			decoder.FailUnknown("transaction outcome", uint64(a.Outcome))
 		}
 	case ActionPrepare, ActionWrite:
-		a.Predecessors, a.Operations = ReadAttemptKeys(decoder), decoder.ReadBytes()
+		a.Predecessors, a.Operations = ReadAttemptKeys(decoder), ReadOperationsField(decoder, a.WriteSet)
 	}
 	lacksCoordinator := a.Kind < ActionAbort && a.Key.Coordinator == 0
 	hasWrongSlot := a.Kind < ActionCommit && a.Key.Slot != base.ComputeSlot(a.ID)
@@ -192,10 +192,11 @@ func (a *Action) read(decoder *base.Decoder) {
 func (m *Machine) executeActions(c *command) Result {
 	m.exec.acquireLookahead()
 	defer m.exec.releaseLookahead()
+	m.votes.stored.prefetch()
 	var results []byte
 	decoder, timeMillis := base.NewDecoder(c.actions), c.timeMillis
 	if m.exec.needsReply {
-		results = make([]byte, 0, min(len(c.actions)/3, 4096)+resultTrailerLength)
+		results = make([]byte, 0, min(len(c.actions)/12, 4096)+resultTrailerLength)
 	}
 	for decoder.Len() > 0 && m.exec.err == nil {
 		cpucache.PrefetchElements(c.actions[len(c.actions)-decoder.Len():], prefetchedCommandBytes)

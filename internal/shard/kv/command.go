@@ -34,6 +34,7 @@ const (
 	commandOwnedWatch        commandKind = 16
 	// commandCompressed is followed by another command as an S2 block.
 	commandCompressed commandKind = 17
+	commandStandby    commandKind = 32
 )
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
@@ -53,6 +54,7 @@ type command struct {
 	action     Action
 	advance    Advance
 	retirement Retirement
+	standby    *StandbyCommand
 }
 
 func appendCommandKind(buffer []byte, kind commandKind) []byte {
@@ -165,6 +167,8 @@ func (c *command) decode(data []byte) (err error) {
 	case commandResume:
 	case commandAdvance:
 		c.advance = readAdvance(&decoder)
+	case commandStandby:
+		c.standby = readStandbyCommand(&decoder)
 	case commandRetire:
 		c.retirement = readRetirement(&decoder)
 	default:
@@ -192,6 +196,10 @@ func (c *command) decodeSet(decoder *base.Decoder) {
 // readAction replaces c.action and c.operations with the next action of an actions command.
 func (c *command) readAction(decoder *base.Decoder) {
 	c.action.read(decoder)
+	if len(c.action.Operations) == 0 {
+		c.operations = c.operations[:0]
+		return
+	}
 	operations := base.NewDecoder(c.action.Operations)
 	c.operations = readTransactionOperations(&operations, c.operations[:0])
 	if err := operations.Err(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 )
 
 // Only commands within these sizes are compressed. The upper bound is a stored format.
@@ -40,6 +41,7 @@ func decompressCommand(buffer *[]byte, data []byte) ([]byte, error) {
 	if !isCompressedCommand(data) {
 		return data, nil
 	}
+	cpucache.PrefetchElements(data, prefetchedCommandBytes)
 	length, err := s2.DecodedLen(data[2:])
 	if length > maxCompressedCommandBytes {
 		err = s2.ErrTooLarge

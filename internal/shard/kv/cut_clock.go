@@ -124,7 +124,12 @@ func (s *Service) finishCutClock(local *shard, clock *cutClock, term uint64, cut
 		if currentTerm, isServing := s.host.GetServingTerm(local.group); !isServing || currentTerm != term {
 			return multiraft.ErrNotLeader
 		}
-		if _, err := s.Execute(local.group, encodeReclaimCommand(cutMillis, nil)); err != nil && syncutil.Sleep(ctx, minTimerInterval) != nil {
+		result, err := s.Execute(local.group, encodeReclaimCommand(cutMillis, nil))
+		if result.Status == StatusFenced { // StandbyFence has stopped the clock.
+			clock.millis.Store(0)
+			return nil
+		}
+		if err != nil && syncutil.Sleep(ctx, minTimerInterval) != nil {
 			return err
 		}
 	}

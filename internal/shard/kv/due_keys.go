@@ -81,7 +81,7 @@ func (s *Service) fillDueKeyList(ctx context.Context, list *dueKeyList) error {
 		return err
 	}
 	defer pin.Close()
-	changes, err := pin.OpenChanges(group, list.AppliedIndex)
+	changes, err := pin.OpenDataChanges(group, list.AppliedIndex)
 	if err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (e *evaluator) evaluateOperations(operations []Operation, self *waiter) eva
 			return evaluation{isBlocked: true}
 		}
 	}
-	slices.SortStableFunc(operations, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
+	sortOperationsByKey(operations)
 	outcome := evaluation{effects: e.exec.effects[:0], counters: e.exec.counters[:0]}
 	for len(operations) > 0 {
 		count := 1
@@ -94,6 +94,16 @@ func (e *evaluator) evaluateOperations(operations []Operation, self *waiter) eva
 	}
 	e.exec.effects, e.exec.counters = outcome.effects, outcome.counters
 	return outcome
+}
+
+// sortOperationsByKey is stable. Most lists are sorted already, and a comparison by value would copy two operations.
+func sortOperationsByKey(operations []Operation) {
+	for index := 1; index < len(operations); index++ {
+		if bytes.Compare(operations[index-1].Key, operations[index].Key) > 0 {
+			slices.SortStableFunc(operations, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
+			return
+		}
+	}
 }
 
 func (e *evaluator) evaluateKey(operations []Operation, outcome *evaluation) {

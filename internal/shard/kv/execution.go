@@ -1,8 +1,6 @@
 package kv
 
 import (
-	"cmp"
-
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -50,7 +48,11 @@ func (b *commandBuffers) trim(maxBufferBytes int) {
 }
 
 // fail keeps the first error, which Apply returns.
-func (e *execution) fail(err error) { e.err = cmp.Or(e.err, err) }
+func (e *execution) fail(err error) {
+	if e.err == nil && err != nil {
+		e.err = err
+	}
+}
 
 func (e *execution) acquireLookahead() {
 	l, _ := lookaheadPool.Get().(*lookahead)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -44,7 +45,12 @@ func (m *Machine) fence(epoch uint64) Result {
 	if epoch < m.records.header.FenceEpoch || (epoch == m.records.header.FenceEpoch && !m.records.header.IsFenced) {
 		return Result{Status: StatusConflict}
 	}
-	m.records.header.FenceEpoch, m.records.header.IsFenced = epoch, true
+	m.records.header.FenceEpoch = epoch
+	return m.refuseClients()
+}
+
+func (m *Machine) refuseClients() Result {
+	m.records.header.IsFenced = true
 	m.records.storeHeader()
 	m.refuseWaiters(m.waiters.listSequences(), StatusFenced)
 	hasKeys := m.votes.intentCount > 0
@@ -61,7 +67,7 @@ func (m *Machine) fence(epoch uint64) Result {
 
 func (m *Machine) unfence(epoch uint64) {
 	if epoch >= m.records.header.FenceEpoch {
-		m.records.header.FenceEpoch, m.records.header.IsFenced = epoch, false
+		m.records.header.FenceEpoch, m.records.header.IsFenced = epoch, m.hasStandbyFence()
 		m.records.storeHeader()
 	}
 }
@@ -74,4 +80,17 @@ func (s *Service) AreFenced(groups []base.GroupID) bool {
 		local := s.shards[group]
 		return local == nil || !local.records.getPublishedHeader().IsFenced
 	})
+}
+
+// HasKeys reports whether the local replica of group has a key that has not expired, even if it is fenced.
+func (s *Service) HasKeys(group base.GroupID) (hasKeys bool, err error) {
+	local := s.getShard(group)
+	if local == nil {
+		return false, multiraft.ErrNotLeader
+	}
+	err = local.view(func(reader storage.Reader) (err error) {
+		hasKeys, err = hasUnexpiredKey(reader, local.startSlot, local.endSlot, local.publishedClockMillis.Load())
+		return err
+	})
+	return hasKeys, err
 }

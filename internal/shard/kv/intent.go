@@ -5,13 +5,16 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // intent is a grant that holds its keys. It is reused once it is resolved and unlinked.
 type intent struct {
-	key AttemptKey
-	id  []byte
+	// commitIndex is the highest index that Apply had started when its commit became visible, or 0.
+	commitIndex uint64
+	key         AttemptKey
+	id          []byte
 	// These fields are those of its record.
 	state       record.VoteState
 	sequence    uint64
@@ -25,14 +28,23 @@ type intent struct {
 	// wasProbed means that a read has asked for its outcome.
 	wasProbed bool
 	holders   []holder
-	// spareHolders outlasts a reuse, and backs holders if there are a few.
-	spareHolders *[maxSpareHolderCount]holder
-	// These arrays back a small intent with one key.
-	firstHolder [1]holder
-	inlineData  [80]byte
+	// These arrays back a small intent.
+	inlineData    [88]byte
+	inlineHolders [3]holder
 }
 
-const maxSpareHolderCount = 3
+// prefetch loads the fields of i, and its first holderCount inline holders.
+func (i *intent) prefetch(holderCount int) {
+	cpucache.PrefetchPrefix(i, unsafe.Offsetof(i.inlineHolders)+uintptr(holderCount)*unsafe.Sizeof(holder{}))
+}
+
+// recycle writes only what i has used, because the rest is not in the CPU cache. newIntent sets the other fields.
+func (i *intent) recycle() {
+	clear(i.holders)
+	i.id, i.holders, i.state, i.wasProbed = nil, nil, record.VotePending, false
+	i.commitIndex, i.resolveIndex, i.barrierVersion = 0, 0, 0
+	intentPool.Put(i)
+}
 
 var intentPool = sync.Pool{New: func() any { return new(intent) }}
 
@@ -48,15 +60,10 @@ func (i *intent) measureBytes() int64 {
 
 // allocateHolders returns count zero holders.
 func (i *intent) allocateHolders(count int) []holder {
-	switch {
-	case count <= len(i.firstHolder):
-		return i.firstHolder[:count]
-	case count > maxSpareHolderCount:
+	if count > len(i.inlineHolders) {
 		return make([]holder, count)
-	case i.spareHolders == nil:
-		i.spareHolders = new([maxSpareHolderCount]holder)
 	}
-	return i.spareHolders[:count]
+	return i.inlineHolders[:count]
 }
 
 // newIntent copies stored, except for the keys of its effects, which lockTable.acquireLocked replaces.
@@ -154,9 +161,7 @@ func (t *voteTable) publish() {
 	for _, resolved := range t.unpublished {
 		t.intentBytes -= resolved.measureBytes()
 		t.locks.unlinkLocked(resolved)
-		clear(resolved.holders)
-		*resolved = intent{spareHolders: resolved.spareHolders}
-		intentPool.Put(resolved)
+		resolved.recycle()
 	}
 	t.unlinkedCount.Add(uint64(len(t.unpublished)))
 	clear(t.unpublished)

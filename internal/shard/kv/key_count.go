@@ -114,7 +114,7 @@ func (s *Service) invalidateChangedRanges(ctx context.Context, local *shard) err
 }
 
 func (s *Service) invalidateWrittenRanges(ctx context.Context, local *shard, pin *storage.Pin) error {
-	readChanges, err := pin.OpenChanges(local.group, local.keyCount.index)
+	readChanges, err := pin.OpenDataChanges(local.group, local.keyCount.index)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ type lock struct {
 	// firstHolder starts the list that readers use, which keeps a resolved intent until Publish.
 	firstHolder *holder
 	// lastCommitIndex is the highest index that Apply had started when a commit last became visible on the key.
+	// It includes that of a holder only after holder.updateCommitIndexLocked.
 	lastCommitIndex uint64
 
 	// The remaining fields belong to Apply, and describe only the unresolved intents.
@@ -37,7 +38,7 @@ type lock struct {
 	queue []*waiter
 	// These arrays back a short key, and the usual floor.
 	firstFloor [1]multisetElement
-	inlineKey  [56]byte
+	inlineKey  [72]byte
 }
 
 var lockPool = sync.Pool{New: func() any { return new(lock) }}
@@ -48,6 +49,12 @@ type holder struct {
 	effect         record.Effect
 	lock           *lock
 	previous, next *holder
+}
+
+func (h *holder) updateCommitIndexLocked() {
+	if h.effect.IsWrite() && h.intent.commitIndex > h.lock.lastCommitIndex {
+		h.lock.lastCommitIndex = h.intent.commitIndex
+	}
 }
 
 // prefetchLinks does nothing if h is nil.
@@ -101,6 +108,10 @@ type multiset []multisetElement
 type multisetElement struct{ value, count int64 }
 
 func (s *multiset) addCount(value, count int64) {
+	if len(*s) == 0 {
+		*s = append(*s, multisetElement{value, count})
+		return
+	}
 	index, found := slices.BinarySearchFunc(*s, value, func(element multisetElement, value int64) int { return cmp.Compare(element.value, value) })
 	switch {
 	case !found:

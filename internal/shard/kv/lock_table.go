@@ -125,6 +125,7 @@ func (t *lockTable) prefetchUnlink(resolved *intent) {
 func (t *lockTable) unlinkLocked(resolved *intent) {
 	for index := range resolved.holders {
 		removed := &resolved.holders[index]
+		removed.updateCommitIndexLocked()
 		if removed.next != nil {
 			removed.next.previous = removed.previous
 		}

@@ -67,22 +67,30 @@ func (c *command) clearReferences() {
 func (m *Machine) prefetchActions(actions []command) {
 	l := m.exec.lookahead
 	l.keyHashes, l.resolved = l.keyHashes[:0], l.resolved[:0]
-	prepareCount := 0
-	for index := range actions {
-		m.prefetchSlots(&actions[index])
+	intentCount, lockCount := 0, 0
+	for index := len(actions) - 1; index >= 0; index-- { // The first action takes the last spare.
+		keyCount := m.prefetchSlots(&actions[index])
 		if actions[index].action.Kind == ActionPrepare {
-			prepareCount++
+			intentCount, lockCount = intentCount+1, lockCount+keyCount
+			if len(l.spareIntents) < intentCount {
+				spare, _ := intentPool.Get().(*intent)
+				spare.prefetch(keyCount)
+				l.spareIntents = append(l.spareIntents, spare)
+			}
 		}
 	}
-	l.spareIntents = fillSpares(l.spareIntents, &intentPool, prepareCount)
-	l.spareLocks = fillSpares(l.spareLocks, &lockPool, len(l.keyHashes))
+	for len(l.spareLocks) < min(lockCount, lookaheadCount) {
+		spare, _ := lockPool.Get().(*lock)
+		cpucache.PrefetchObject(spare)
+		l.spareLocks = append(l.spareLocks, spare)
+	}
 	for _, hash := range l.keyHashes {
 		cpucache.PrefetchObject(m.locks.findCandidate(hash))
 	}
 	for index := range actions {
 		if action := &actions[index].action; action.Kind == ActionCommit {
 			if voted := m.votes.find(action.Key); voted != nil && voted.intent != nil {
-				cpucache.PrefetchObject(voted.intent)
+				voted.intent.prefetch(int(voted.holderCount))
 				l.resolved = append(l.resolved, voted.intent)
 			}
 		}
@@ -102,11 +110,14 @@ func (m *Machine) prefetchActions(actions []command) {
 	}
 }
 
-func (m *Machine) prefetchSlots(c *command) {
+func (m *Machine) prefetchSlots(c *command) (keyCount int) {
 	l := m.exec.lookahead
 	switch action := &c.action; {
 	case action.Kind > ActionFinalize:
 		m.votes.prefetch(action.Key.computeHash())
+		if action.Kind != ActionCommit {
+			m.votes.watermarks.prefetch(computeNodeHash(action.Key.Coordinator))
+		}
 	case action.Kind == ActionFinalize || l.reader == nil:
 		m.ids.staged.prefetch(action.Key.computeHash())
 	default:
@@ -121,11 +132,12 @@ func (m *Machine) prefetchSlots(c *command) {
 		}
 		hash := computeKeyHash(operation.Key)
 		m.locks.prefetch(hash)
-		l.keyHashes = append(l.keyHashes, hash)
+		l.keyHashes, keyCount = append(l.keyHashes, hash), keyCount+1
 		if operation.Code != CodeSet {
 			m.hintValue(operation.Key)
 		}
 	}
+	return keyCount
 }
 
 func (m *Machine) hintValue(key []byte) {
@@ -135,22 +147,13 @@ func (m *Machine) hintValue(key []byte) {
 	}
 }
 
-func fillSpares[T any](spares []*T, pool *sync.Pool, count int) []*T {
-	for len(spares) < min(count, lookaheadCount) {
-		spare, _ := pool.Get().(*T)
-		cpucache.PrefetchObject(spare)
-		spares = append(spares, spare)
-	}
-	return spares
-}
-
 func popSpare[T any](spares *[]*T) (spare *T) {
 	last := len(*spares) - 1
 	spare, (*spares)[last], *spares = (*spares)[last], nil, (*spares)[:last]
 	return spare
 }
 
-// takeIntent returns a zero intent. l may be nil.
+// takeIntent returns an unused intent. l may be nil.
 func (l *lookahead) takeIntent() *intent {
 	if l != nil && len(l.spareIntents) > 0 {
 		return popSpare(&l.spareIntents)

@@ -175,6 +175,8 @@ func (m *Machine) execute(c *command, data []byte) Result {
 		return m.executeWatch(c.number, c.keys, c.origin)
 	case commandFence:
 		return m.fence(c.number)
+	case commandStandby:
+		return m.executeStandby(c.standby)
 	case commandRetire:
 		return m.retireRecords(c.retirement)
 	case commandShare:
@@ -186,6 +188,10 @@ func (m *Machine) execute(c *command, data []byte) Result {
 	case commandUnwatch:
 		m.watches.release(c.number)
 	case commandReclaim:
+		// A standby's copy starts with a fence that has no epoch, and gets its StandbyFence later.
+		if m.hasStandbyFence() || m.records.header.IsFenced && m.records.header.FenceEpoch == 0 {
+			return Result{Status: StatusFenced}
+		}
 		m.reclaimExpired(c.keys)
 	case commandResume:
 		m.resumeAllWaiters()

@@ -50,7 +50,7 @@ func newMachine(shard shardRange) *Machine {
 	m.votes = voteTable{
 		exec: exec, records: records, mutex: mutex, locks: &m.locks, evidence: &m.evidence, sessions: &m.sessions,
 		stored:            voteRecords{exec: exec, records: records},
-		getBarrierVersion: m.readBarrierVersion, failures: map[AttemptKey]Result{}, watermarks: map[base.NodeID]uint64{},
+		getBarrierVersion: m.readBarrierVersion, failures: map[AttemptKey]Result{},
 	}
 	return m
 }
@@ -67,7 +67,7 @@ func (m *Machine) loadShardRecords(reader storage.Reader) error {
 	var waiters []*waiter
 	var voteReader record.VoteReader
 	var loadErr error
-	lower, upper := record.AppendKey(nil, m.startSlot, record.KindHeader, nil), record.AppendKey(nil, m.startSlot, record.KindEvidence, nil)
+	lower, upper := record.AppendKey(nil, m.startSlot, record.KindHeader, nil), record.AppendKey(nil, m.startSlot, record.KindStandby, nil)
 	err := reader.Scan(lower, upper, func(key, data []byte) bool {
 		var loaded *waiter
 		loaded, loadErr = m.loadShardRecord(&voteReader, key, bytes.Clone(data))
@@ -101,7 +101,7 @@ func (m *Machine) loadShardRecord(voteReader *record.VoteReader, key, data []byt
 	}
 	number := binary.BigEndian.Uint32(name)
 	if kind == record.KindWatermark {
-		return nil, m.votes.loadWatermark(base.NodeID(number), data)
+		return nil, m.votes.watermarks.load(base.NodeID(number), data)
 	}
 	if kind == record.KindVoteUpdates || kind == record.KindVotePage {
 		return nil, voteReader.ReadRecord(kind, data, func(stored record.Intent, location record.VoteLocation) {

@@ -99,16 +99,18 @@ func (p *entryPrefetcher) finish(keyCount int, duration time.Duration) {
 	}
 }
 
+// TryStartPrefetch implements multiraft.Prefetcher.
+func (s *shard) TryStartPrefetch() bool { return s.service.prefetcher.tryStart() }
+
 // Prefetch implements multiraft.Prefetcher. It loads the keys that commands will read while their
 // entries are being replicated, so that apply does not wait for the disk once per key.
 func (s *shard) Prefetch(commands iter.Seq[[]byte]) {
 	prefetcher := &s.service.prefetcher
-	if !prefetcher.tryStart() {
-		return
-	}
 	go func() {
 		var recordKeys [][]byte
-		visitReadKeys(commands, func(key []byte) { recordKeys = append(recordKeys, record.AppendValueKey(nil, key)) })
+		visitReadKeys(commands, func(key []byte) {
+			recordKeys = append(recordKeys, record.AppendValueKey(make([]byte, 0, record.PrefixLength+len(key)), key))
+		})
 		startTime := time.Now()
 		s.loadRecords(recordKeys)
 		prefetcher.finish(len(recordKeys), prefetcher.estimateDiskWait(time.Since(startTime), countInputBlocks))

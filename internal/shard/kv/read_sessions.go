@@ -59,13 +59,13 @@ func (t *sessionTable) noteWrite(key []byte, index uint64) {
 }
 
 func (t *sessionTable) noteCommitLocked(committed *intent) {
+	committed.commitIndex = t.executingIndex.Load()
+	if t.count.Load() == 0 {
+		return
+	}
 	for index := range committed.holders {
 		held := &committed.holders[index]
 		if !held.effect.IsWrite() {
-			continue
-		}
-		held.lock.lastCommitIndex = t.executingIndex.Load()
-		if t.count.Load() == 0 {
 			continue
 		}
 		for _, session := range t.byKey[string(held.effect.Key)] {

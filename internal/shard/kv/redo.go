@@ -117,7 +117,7 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings
 		}
 		return false
 	}
-	set, err := record.DecodeWriteSet(step.WriteSet)
+	set, err := DecodeWriteSet(step.WriteSet)
 	if err != nil {
 		m.exec.fail(err)
 		return false

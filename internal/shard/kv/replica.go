@@ -82,7 +82,7 @@ func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
 	voted := r.votes.find(key)
 	if voted == nil || voted.intent == nil {
 		// The watermark can pass a waiting attempt, which then still gets its vote.
-		isReleased := key.Sequence < r.votes.watermarks[key.Coordinator] && r.waiters.find(key) == nil
+		isReleased := key.Sequence < r.votes.watermarks.getSequence(key.Coordinator) && r.waiters.find(key) == nil
 		return StoredOutcome{HasVoted: voted != nil || isReleased}
 	}
 	r.votes.setOutcomeLocked(voted, isCommitted)

@@ -1,9 +1,9 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -72,6 +72,8 @@ func AppendTransactionOperation(buffer []byte, operation *Operation, position in
 const (
 	overtakeFlag   = 0x80
 	nonIntegerFlag = 0x40
+	// repeatedKeyFlag replaces a key that equals that of the previous operation.
+	repeatedKeyFlag = 0x20
 )
 
 // AppendFlaggedOperation is like AppendTransactionOperation, and also encodes operation.MayOvertake.
@@ -94,36 +96,84 @@ func RemoveOvertakeFlags(encoded []byte) []byte {
 	return result
 }
 
-// readTransactionOperations appends the operations up to the end of the input to operations.
+// AppendWithoutRepeatedKeys appends the valid operations in encoded to buffer, with repeatedKeyFlag where that applies.
+// The result needs base.FeatureWholeWriteSets.
+func AppendWithoutRepeatedKeys(buffer, encoded []byte) []byte {
+	var previousKey []byte
+	for decoder := base.NewDecoder(encoded); decoder.Len() > 0; {
+		start := len(encoded) - decoder.Len()
+		firstByte, _ := decoder.ReadUint8(), decoder.ReadUvarint()
+		if keyStart := len(encoded) - decoder.Len(); firstByte&repeatedKeyFlag == 0 {
+			key := decoder.ReadBytes()
+			if start > 0 && bytes.Equal(key, previousKey) {
+				buffer = append(append(buffer, firstByte|repeatedKeyFlag), encoded[start+1:keyStart]...)
+				start = len(encoded) - decoder.Len()
+			}
+			previousKey = key
+		}
+		decoder.ReadBytes()
+		decoder.ReadVarint()
+		buffer = append(buffer, encoded[start:len(encoded)-decoder.Len()]...)
+	}
+	return buffer
+}
+
+// readInTransaction sets the fields that a TXN uses. index counts the earlier operations of the list, of which o.Key must have the last key.
+func (o *Operation) readInTransaction(decoder *base.Decoder, index int) {
+	firstByte, position := decoder.ReadUint8(), decoder.ReadUvarint()
+	syntaxIndex := int(firstByte&^(overtakeFlag|nonIntegerFlag|repeatedKeyFlag)) - 1
+	isKnown := syntaxIndex >= 0 && syntaxIndex < len(TransactionSyntaxes)
+	if !isKnown || (firstByte&nonIntegerFlag != 0 && !TransactionSyntaxes[syntaxIndex].Code.Commutes()) {
+		decoder.FailUnknown("transaction operation", uint64(firstByte&^overtakeFlag))
+		return
+	}
+	if position >= MaxStepCount || index >= MaxStepCount {
+		decoder.Fail("position of a transaction operation")
+	}
+	if firstByte&repeatedKeyFlag == 0 {
+		o.Key = decoder.ReadBytes()
+	} else if index == 0 {
+		decoder.Fail("first key of a transaction")
+	}
+	syntax := &TransactionSyntaxes[syntaxIndex]
+	o.Code, o.Flags, o.position = syntax.Code, syntax.Flags, uint16(position)
+	o.MayOvertake, o.acceptsNonInteger = firstByte&overtakeFlag != 0, firstByte&nonIntegerFlag != 0
+	o.Value, o.Integer = decoder.ReadBytes(), decoder.ReadVarint()
+}
+
+// readTransactionOperations appends the operations up to the end of the input, or up to an invalid one, to operations.
 func readTransactionOperations(decoder *base.Decoder, operations []Operation) []Operation {
-	for count := 0; decoder.Len() > 0; count++ {
-		firstByte, position := decoder.ReadUint8(), decoder.ReadUvarint()
-		number := firstByte &^ (overtakeFlag | nonIntegerFlag)
-		isKnown := number > 0 && int(number) <= len(TransactionSyntaxes)
-		if !isKnown || (firstByte&nonIntegerFlag != 0 && !TransactionSyntaxes[number-1].Code.Commutes()) {
-			decoder.FailUnknown("transaction operation", uint64(firstByte&^overtakeFlag))
-			break
+	for index := 0; decoder.Len() > 0; index++ {
+		operations = append(operations, Operation{})
+		added := &operations[len(operations)-1]
+		if index > 0 {
+			added.Key = operations[len(operations)-2].Key
 		}
-		if position >= MaxStepCount || count >= MaxStepCount {
-			decoder.Fail("position of a transaction operation")
+		added.readInTransaction(decoder, index)
+		if decoder.Err() != nil {
+			return operations[:len(operations)-1]
 		}
-		operations = append(operations, Operation{
-			Code: TransactionSyntaxes[number-1].Code, position: uint16(position), Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Integer: decoder.ReadVarint(),
-			Flags: TransactionSyntaxes[number-1].Flags, MayOvertake: firstByte&overtakeFlag != 0, acceptsNonInteger: firstByte&nonIntegerFlag != 0,
-		})
 	}
 	return operations
 }
 
 // ValidateOperations returns an error if an Action with the encoded operations would stop a node.
 func ValidateOperations(encoded []byte) error {
+	var operation Operation
 	decoder := base.NewDecoder(encoded)
-	readTransactionOperations(&decoder, make([]Operation, 0, 4))
+	for index := 0; decoder.Len() > 0; index++ {
+		operation.readInTransaction(&decoder, index)
+	}
 	return decoder.Err()
 }
 
 // NeedsDiskSpace reports whether the valid, encoded operations do more than guard and delete keys.
-func NeedsDiskSpace(encoded []byte) bool {
+func NeedsDiskSpace(encoded []byte) (isNeeded bool) {
+	var operation Operation
 	decoder := base.NewDecoder(encoded)
-	return slices.ContainsFunc(readTransactionOperations(&decoder, make([]Operation, 0, 4)), func(operation Operation) bool { return needsDiskSpace(operation, 0) })
+	for index := 0; decoder.Len() > 0 && !isNeeded; index++ {
+		operation.readInTransaction(&decoder, index)
+		isNeeded = needsDiskSpace(operation, 0)
+	}
+	return isNeeded
 }

@@ -3,7 +3,6 @@ package kv
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -58,9 +57,10 @@ func addTransfer(rounds []ledgerRound, random *rand.Rand, number int) {
 		}
 		operations[slot] = AppendTransactionOperation(operations[slot], &operation, position)
 	}
-	set := record.WriteSet{TimeMicros: 1_800_000_000_000_000 + int64(number)}
+	set := record.WriteSet{IsWhole: true, TimeMicros: 1_800_000_000_000_000 + int64(number)}
 	for _, participant := range participants {
-		writes, _ := AppendWrites(nil, operations[participant.Slot], math.MaxInt)
+		writes := AppendWithoutRepeatedKeys(nil, operations[participant.Slot])
+		operations[participant.Slot] = writes
 		set.Parts = append(set.Parts, record.WriteSetPart{Shard: base.FindShard(participant.Slot, ledgerShardCount), Writes: writes})
 	}
 	writeSet := record.AppendWriteSet(nil, &set)
@@ -157,7 +157,7 @@ func measureCPUTime(run func()) time.Duration {
 // BenchmarkApplyTransfers reports the CPU time that one replica spends on a transfer, with five buckets
 // of ids in sstables. Run it with -benchtime 200000x.
 func BenchmarkApplyTransfers(b *testing.B) {
-	for _, roundTransferCount := range []int{1000, 50} {
+	for _, roundTransferCount := range []int{1000, 50, 5} {
 		b.Run(fmt.Sprint(roundTransferCount, " a round"), func(b *testing.B) {
 			warmupCount := min(b.N, 4*bucketTransferCount)
 			node, rounds := newLedgerNode(b), buildLedgerRounds(warmupCount+b.N, roundTransferCount)

@@ -173,9 +173,12 @@ func (r *Replica) captureIntents(view *View, selection *Selection, index uint64)
 }
 
 func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Selection) {
-	recordKey := string(record.AppendValueKey(nil, keyLock.key))
+	recordKey := string(record.AppendValueKey(make([]byte, 0, record.PrefixLength+len(keyLock.inlineKey)), keyLock.key))
 	if _, exists := v.patches[recordKey]; exists {
 		return
+	}
+	for held := keyLock.firstHolder; held != nil; held = held.next {
+		held.updateCommitIndexLocked()
 	}
 	added := patch{effect: record.Effect{Kind: record.EffectRead}, clockMillis: math.MaxInt64}
 	for held := keyLock.firstHolder; held != nil; held = held.next {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -32,6 +33,13 @@ type voteRecords struct {
 type pageBlock struct {
 	updates          record.UpdateBlock
 	unreleasedCounts [record.UpdateBlockPageCount]uint8
+}
+
+// prefetch loads what a command with votes will use.
+func (r *voteRecords) prefetch() {
+	cpucache.PrefetchElements(r.blocks, 4)
+	cpucache.PrefetchElements(r.pageNumbers.used, 1)
+	cpucache.PrefetchElements(r.changedBlocks[:cap(r.changedBlocks)], 1)
 }
 
 // findPage returns the state of the page with number, which is valid until the next call.

@@ -2,14 +2,11 @@ package kv
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -20,10 +17,11 @@ type vote struct {
 	intent *intent
 	// index is that of the entry that voted, or 0 if it was applied before OpenMachine.
 	index, sequence uint64
-	// These are the fields of a record.VoteLocation, without its padding.
-	number    uint32
-	isPaged   bool
-	pageIndex uint8
+	// These are the fields of a record.VoteLocation, without its padding. pagePosition is its Index plus 1, or 0 unless it IsPaged.
+	number       uint32
+	pagePosition uint8
+	// holderCount is the number of inline holders that intent uses.
+	holderCount uint8
 
 	state record.VoteState
 	// outcome is that of the intent, or 0. It can be known before it is logged, so no record depends on it.
@@ -31,7 +29,7 @@ type vote struct {
 }
 
 func (v *vote) getLocation() record.VoteLocation {
-	return record.VoteLocation{Number: v.number, IsPaged: v.isPaged, Index: v.pageIndex}
+	return record.VoteLocation{Number: v.number, IsPaged: v.pagePosition > 0, Index: max(v.pagePosition, 1) - 1}
 }
 
 // voteTable has the votes of a shard, by attempt, and is the only writer of their records. An attempt has at
@@ -49,11 +47,8 @@ type voteTable struct {
 	getBarrierVersion func() int64
 
 	// failures has the result of each vote with record.VoteFailed.
-	failures map[AttemptKey]Result
-	// watermarks has the lowest sequence of each coordinator that can still get a vote.
-	watermarks map[base.NodeID]uint64
-	// changedWatermarks lists those that the executing command has yet to store.
-	changedWatermarks []base.NodeID
+	failures   map[AttemptKey]Result
+	watermarks watermarkTable
 
 	// intentCount counts the unresolved intents. unpublished has the resolved ones that readers still
 	// find, and intentBytes is the memory of both.
@@ -111,7 +106,7 @@ func (t *voteTable) findResult(key AttemptKey) (result Result, found bool) {
 	if existing := t.find(key); existing != nil {
 		return t.getResult(existing), true
 	}
-	if watermark := t.watermarks[key.Coordinator]; key.Sequence < watermark {
+	if watermark := t.watermarks.getSequence(key.Coordinator); key.Sequence < watermark {
 		return Result{Status: StatusReclaimed, Number: watermark}, true
 	}
 	return Result{}, false
@@ -143,12 +138,13 @@ func (t *voteTable) load(key AttemptKey, location record.VoteLocation, stored *r
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := t.insert(key.computeHash())
-	*added = vote{
-		key: key, intent: granted, index: t.exec.index, sequence: stored.Participant.Sequence, state: stored.State,
-		number: location.Number, isPaged: location.IsPaged, pageIndex: location.Index,
+	*added = vote{key: key, intent: granted, index: t.exec.index, sequence: stored.Participant.Sequence, state: stored.State, number: location.Number}
+	if location.IsPaged {
+		added.pagePosition = location.Index + 1
 	}
 	switch stored.State {
 	case record.VotePending:
+		added.holderCount = uint8(min(len(granted.holders), len(granted.inlineHolders)))
 		t.locks.acquireLocked(granted, t.exec.lookahead)
 		t.intentCount++
 		t.intentBytes += granted.measureBytes()
@@ -175,8 +171,11 @@ func (t *voteTable) release(key AttemptKey) {
 	if released == nil || released.intent != nil {
 		return
 	}
-	t.raiseWatermark(key)
-	t.delete(released)
+	t.stored.deleteVote(released.getLocation())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermarks.raiseAbove(key)
+	t.removeLocked(key)
 }
 
 // delete needs a vote that is no intent.
@@ -196,26 +195,13 @@ func (t *voteTable) replace(action *Action, state record.VoteState) {
 }
 
 func (t *voteTable) raiseWatermark(key AttemptKey) {
-	if !slices.Contains(t.changedWatermarks, key.Coordinator) {
-		t.changedWatermarks = append(t.changedWatermarks, key.Coordinator)
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watermarks[key.Coordinator] = max(t.watermarks[key.Coordinator], key.Sequence+1)
+	t.watermarks.raiseAbove(key)
 }
 
 // storeChanges ends each command.
 func (t *voteTable) storeChanges() {
 	t.stored.storeChanges()
-	for _, coordinator := range t.changedWatermarks {
-		t.exec.valueBuffer = binary.AppendUvarint(append(t.exec.valueBuffer[:0], commandVersion), t.watermarks[coordinator])
-		t.exec.writer.Set(t.records.formatNumberedKey(record.KindWatermark, uint32(coordinator)), t.exec.valueBuffer)
-	}
-	t.changedWatermarks = t.changedWatermarks[:0]
-}
-
-func (t *voteTable) loadWatermark(coordinator base.NodeID, data []byte) error {
-	decoder := newVersionedDecoder(data)
-	t.watermarks[coordinator] = decoder.ReadUvarint()
-	return decoder.Err()
+	t.watermarks.storeChanges(t.records)
 }

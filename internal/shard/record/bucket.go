@@ -24,6 +24,14 @@ func (b Bucket) AppendKey(buffer []byte, slot base.Slot, id []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(AppendKey(buffer, slot, KindBucketedTransaction, nil), uint32(b)), id...)
 }
 
+// ParseBucket returns the bucket in the valid key of a transaction record.
+func ParseBucket(recordKey []byte) Bucket {
+	if Kind(recordKey[PrefixLength-1]) == KindTransaction {
+		return 0
+	}
+	return Bucket(binary.BigEndian.Uint32(recordKey[PrefixLength:]))
+}
+
 // ClosedBucket is a bucket that receives no more ids.
 type ClosedBucket struct {
 	Bucket Bucket
@@ -72,13 +80,13 @@ func (b *Buckets) FindTransaction(records Getter, keyBuffer, id []byte) (data []
 }
 
 // IsOmitted reports whether a backup or a restore of the shard skips the record with recordKey:
-// evidence, and the ids of retired buckets. No tombstone is ever written for these.
+// KindStandby, evidence, and the ids of retired buckets. No tombstone is ever written for these.
 func (h *Header) IsOmitted(recordKey []byte) bool {
 	if len(recordKey) < PrefixLength {
 		return false
 	}
 	switch Kind(recordKey[2]) {
-	case KindEvidence:
+	case KindStandby, KindEvidence:
 		return true
 	case KindTransaction:
 		return h.GetOldestBucket() > 0

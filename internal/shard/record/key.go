@@ -38,6 +38,8 @@ const (
 	// KindVoteUpdates is an UpdateBlock, and KindVotePage a list of Intent. The name of each is its reused 4-byte number.
 	KindVoteUpdates Kind = 0x05
 	KindVotePage    Kind = 0x06
+	// KindStandby is what a shard of a standby has stored of its primary's next cut. Backups omit it.
+	KindStandby Kind = 0x0e
 	// KindEvidence is a list of Evidence. Its name is an 8-byte sequence. Backups omit it.
 	KindEvidence Kind = 0x0f
 	// KindValue is a Value. Its name is the user's key.
@@ -87,7 +89,7 @@ func ParseKey(key []byte) (slot base.Slot, kind Kind, name []byte, err error) {
 	if slot >= base.SlotCount {
 		return 0, 0, nil, fmt.Errorf("record key has the invalid slot %d: %w", slot, base.ErrCorrupt)
 	}
-	if kind > KindBucketedTransaction || (kind > KindVotePage && kind < KindEvidence) {
+	if kind > KindBucketedTransaction || (kind > KindVotePage && kind < KindStandby) {
 		return 0, 0, nil, fmt.Errorf("record key has the unknown kind %d: %w", kind, base.ErrUnknownVersion)
 	}
 	return slot, kind, key[prefixLength:], nil

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -18,13 +19,20 @@ type Attempt struct {
 
 // Compare returns -1, 0 or 1 if a is older than, equal to or newer than other.
 func (a Attempt) Compare(other Attempt) int {
-	return cmp.Or(cmp.Compare(a.Generation, other.Generation), cmp.Compare(a.Term, other.Term), cmp.Compare(a.Sequence, other.Sequence))
+	switch {
+	case a.Generation != other.Generation:
+		return cmp.Compare(a.Generation, other.Generation)
+	case a.Term != other.Term:
+		return cmp.Compare(a.Term, other.Term)
+	default:
+		return cmp.Compare(a.Sequence, other.Sequence)
+	}
 }
 
 // AppendAttempt appends the encoding of attempt to buffer.
 func AppendAttempt(buffer []byte, attempt Attempt) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(attempt.Generation))
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, attempt.Term), attempt.Sequence)
+	return base.AppendLargeUvarint(binary.AppendUvarint(buffer, attempt.Term), attempt.Sequence)
 }
 
 // ReadAttempt reads a field written by AppendAttempt.
@@ -90,6 +98,12 @@ const (
 
 // Digest is the first 16 bytes of the SHA-256 hash of a transaction's encoded operations.
 type Digest [16]byte
+
+// ComputeDigest returns the digest of the encoded operations.
+func ComputeDigest(operations []byte) Digest {
+	hash := sha256.Sum256(operations)
+	return Digest(hash[:])
+}
 
 // Transaction is the record of a transaction id, in the shard of the id's slot: its home.
 type Transaction struct {

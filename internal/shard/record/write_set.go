@@ -9,7 +9,10 @@ import (
 // WriteSet describes the writes of an attempt on all its shards. The home and every participant keep
 // it in their evidence, so that any one of them lets `shard recover` redo the parts that others have lost.
 type WriteSet struct {
-	Digest Digest
+	// IsWhole means that Parts has the guards too. Digest then follows from them, and is not stored. It needs
+	// base.FeatureWholeWriteSets.
+	IsWhole bool
+	Digest  Digest
 	// TimeMicros is the Unix time at which the attempt started.
 	TimeMicros int64
 	Parts      []WriteSetPart
@@ -20,7 +23,7 @@ type WriteSetPart struct {
 	Shard base.ShardID
 	// RecoveryTerm is that of Shard at the start of the attempt. A recovery reuses the sequences of grants.
 	RecoveryTerm uint64
-	// Writes holds the encoded operations, without the guards.
+	// Writes holds the encoded operations, without the guards unless the set IsWhole.
 	Writes []byte
 	// OmitsWrites means that Writes is empty because they are too large.
 	OmitsWrites bool
@@ -40,22 +43,44 @@ func (s *WriteSet) FindPart(shard base.ShardID) *WriteSetPart {
 
 // AppendWriteSet appends the encoding of set to buffer.
 func AppendWriteSet(buffer []byte, set *WriteSet) []byte {
-	buffer = binary.AppendVarint(base.AppendBytes(buffer, set.Digest[:]), set.TimeMicros)
-	buffer = binary.AppendUvarint(buffer, uint64(len(set.Parts)))
-	for _, part := range set.Parts {
-		var flags byte
-		if part.OmitsWrites {
-			flags = partOmitsWrites
-		}
-		buffer = base.AppendBytes(base.AppendUvarints(append(buffer, flags), uint64(part.Shard), part.RecoveryTerm), part.Writes)
+	buffer = AppendWriteSetHeader(buffer, set, len(set.Parts))
+	for index := range set.Parts {
+		buffer = AppendWriteSetPart(buffer, &set.Parts[index])
 	}
 	return buffer
 }
 
-// DecodeWriteSet decodes the output of AppendWriteSet. The result aliases data.
+// AppendWriteSetHeader starts the encoding of set. It must be followed by partCount calls of AppendWriteSetPart.
+func AppendWriteSetHeader(buffer []byte, set *WriteSet, partCount int) []byte {
+	digest := set.Digest[:]
+	if set.IsWhole {
+		digest = nil
+	}
+	return binary.AppendUvarint(binary.AppendVarint(base.AppendBytes(buffer, digest), set.TimeMicros), uint64(partCount))
+}
+
+// AppendWriteSetPart appends the encoding of part, which ends with part.Writes.
+func AppendWriteSetPart(buffer []byte, part *WriteSetPart) []byte {
+	var flags byte
+	if part.OmitsWrites {
+		flags = partOmitsWrites
+	}
+	return base.AppendBytes(base.AppendUvarints(append(buffer, flags), uint64(part.Shard), part.RecoveryTerm), part.Writes)
+}
+
+// IsWholeWriteSet returns WriteSet.IsWhole of the encoding data, which may be empty.
+func IsWholeWriteSet(data []byte) bool { return len(data) > 0 && data[0] == 0 }
+
+// DecodeWriteSet decodes the output of AppendWriteSet. The result aliases data. A caller that needs the digest
+// or the writes uses kv.DecodeWriteSet.
 func DecodeWriteSet(data []byte) (WriteSet, error) {
-	decoder := base.NewDecoder(data)
-	set := WriteSet{Digest: ReadDigest(&decoder), TimeMicros: decoder.ReadVarint()}
+	decoder, set := base.NewDecoder(data), WriteSet{IsWhole: IsWholeWriteSet(data)}
+	if set.IsWhole {
+		decoder.ReadUint8()
+	} else {
+		set.Digest = ReadDigest(&decoder)
+	}
+	set.TimeMicros = decoder.ReadVarint()
 	for count := readListLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
 		part := WriteSetPart{
 			OmitsWrites: decoder.ReadFlags("write set flag", partOmitsWrites) != 0,

@@ -38,20 +38,35 @@ func (p *proposer) tryExtendLast(queue *proposalQueue, finishing, starting *batc
 	if byteCount > maxExtendedBytes {
 		return false
 	}
-	isExtended = extender.TryExtendProposal(queue.group, last.command, func() []byte {
-		if finishing != nil {
-			last.insertFinishing(finishing)
-		}
-		if starting != nil {
-			last.command, last.requests = kv.AppendActions(last.command, starting.command), append(last.requests, starting.requests...)
-		}
-		kv.SetActionsTime(last.command, p.GetTimeMillis(queue.group))
-		return last.command
-	})
+	if p.extension.boundExtend == nil {
+		p.extension.boundExtend = p.extendCommand
+	}
+	p.extension = extension{last, finishing, starting, p.extension.boundExtend}
+	isExtended = extender.TryExtendProposal(queue.group, last.command, p.extension.boundExtend)
+	p.extension = extension{boundExtend: p.extension.boundExtend}
 	for index := 0; index < len(added) && isExtended; index++ {
 		p.freeBatch(added[index])
 	}
 	return isExtended
+}
+
+// extension has the arguments of proposer.extendCommand. A closure would take an allocation for each flush.
+type extension struct {
+	last, finishing, starting *batch
+	// boundExtend is that method.
+	boundExtend func() []byte
+}
+
+func (p *proposer) extendCommand() []byte {
+	last, finishing, starting := p.extension.last, p.extension.finishing, p.extension.starting
+	if finishing != nil {
+		last.insertFinishing(finishing)
+	}
+	if starting != nil {
+		last.command, last.requests = kv.AppendActions(last.command, starting.command), append(last.requests, starting.requests...)
+	}
+	kv.SetActionsTime(last.command, p.GetTimeMillis(last.group))
+	return last.command
 }
 
 // insertFinishing adds the actions of finishing after those of b that end started work.

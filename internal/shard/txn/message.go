@@ -216,7 +216,7 @@ func appendMessage(buffer []byte, sent *message) []byte {
 		buffer = base.AppendBytes(buffer, sent.id)
 	}
 	if fields&fieldOperations != 0 {
-		buffer = kv.AppendAttemptKeys(base.AppendBytes(buffer, sent.operations), sent.predecessors)
+		buffer = kv.AppendAttemptKeys(kv.AppendOperationsField(buffer, sent.operations, sent.writeSet), sent.predecessors)
 	}
 	if fields&fieldMiddle != 0 {
 		buffer = base.AppendUvarints(buffer, uint64(sent.middle.group), sent.middle.sequence)
@@ -280,7 +280,7 @@ func (m *message) read(decoder *base.Decoder) {
 		m.id = decoder.ReadBytes()
 	}
 	if fields&fieldOperations != 0 {
-		m.operations, m.predecessors = decoder.ReadBytes(), kv.ReadAttemptKeys(decoder)
+		m.operations, m.predecessors = kv.ReadOperationsField(decoder, m.writeSet), kv.ReadAttemptKeys(decoder)
 	}
 	if fields&fieldMiddle != 0 {
 		m.middle = readGrant(decoder)

@@ -73,6 +73,7 @@ type proposer struct {
 	freeBatches []*batch
 	freeBytes   int
 	reserves    diskReserves
+	extension   extension
 }
 
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.

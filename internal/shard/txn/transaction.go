@@ -2,7 +2,6 @@ package txn
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -188,8 +187,8 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []
 	}
 	slices.SortStableFunc(locations, func(left, right location) int { return cmp.Compare(left.slot, right.slot) })
 	t, data := allocateTransaction(len(id) + len(encoded))
-	hash, data := sha256.Sum256(encoded), append(data, id...)
-	t.group, t.id, t.idHash, t.digest = group, data[:len(id):len(id)], maphash.Bytes(idSeed, id), record.Digest(hash[:len(record.Digest{})])
+	data = append(data, id...)
+	t.group, t.id, t.idHash, t.digest = group, data[:len(id):len(id)], maphash.Bytes(idSeed, id), record.ComputeDigest(encoded)
 	t.parts, t.slots, t.key.Slot = t.firstParts[:0], t.firstSlots[:0], base.ComputeSlot(id)
 	partStart := 0
 	for index, next := range locations {

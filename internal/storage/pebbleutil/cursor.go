@@ -17,6 +17,11 @@ import (
 // database. It uses no cache, and between calls it holds no block with a large value, so that a merge
 // of many cursors takes little memory.
 type Cursor struct {
+	// IsFileSkipped, if not nil, selects files by their first and last keys. It must then also be true for the first key twice.
+	IsFileSkipped func(first, last []byte) bool
+	// SkippedCount is increased by the number of keys in each such file.
+	SkippedCount uint64
+
 	cache *FileCache
 	// paths has the files that are not yet opened.
 	paths  []string
@@ -48,6 +53,9 @@ func (c *Cursor) Advance() (hasKey bool, err error) {
 		if err == nil {
 			hasKey, err = c.step(c.prefix)
 		}
+		if hasKey && c.IsFileSkipped != nil && c.IsFileSkipped(c.key, c.key) {
+			hasKey, err = c.trySkipFile()
+		}
 	}
 	if !hasKey {
 		c.Close()
@@ -56,6 +64,21 @@ func (c *Cursor) Advance() (hasKey bool, err error) {
 		c.releaseBlock()
 	}
 	return hasKey, err
+}
+
+// trySkipFile returns false if it skips the current file, and otherwise returns to the file's first key with the prefix.
+func (c *Cursor) trySkipFile() (hasKey bool, err error) {
+	var firstKey []byte
+	if first := c.iterator.First(); first != nil {
+		firstKey = bytes.Clone(first.K.UserKey)
+	}
+	if last := c.iterator.Last(); last == nil || !c.IsFileSkipped(firstKey, last.K.UserKey) {
+		c.releaseBlock()
+		return c.step(c.prefix)
+	}
+	properties, err := c.reader.ReadPropertiesBlock(context.Background(), nil)
+	c.SkippedCount += properties.NumEntries - properties.NumRangeDeletions
+	return false, err
 }
 
 // GetKey returns the current key without the prefix. It is valid until the next Advance.

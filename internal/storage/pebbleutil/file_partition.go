@@ -10,7 +10,7 @@ import (
 type filePartition struct {
 	// runs is ordered from newest to oldest. The files of a run are disjoint and in ascending order.
 	runs [][]*sstableFile
-	// idFilters has the loaded filters of the runs that consist of one file, and searchedRuns the other runs.
+	// idFilters has the loaded filters of the runs in which one file may have ids, and searchedRuns the other runs.
 	idFilters    []idFilter
 	searchedRuns [][]*sstableFile
 }
@@ -40,8 +40,14 @@ func (p *filePartition) addBelowOverlaps(file *sstableFile) {
 	p.runs[runIndex] = slices.Insert(p.runs[runIndex], findFile(p.runs[runIndex], file.info.Smallest.UserKey), file)
 }
 
-func (p *filePartition) collectIDFilters() {
+func (p *filePartition) collectIDFilters(policy *FilterPolicy) {
 	for _, run := range p.runs {
+		for len(run) > 0 && policy.ExcludesIDs != nil && policy.ExcludesIDs(run[0].info.Smallest.UserKey, run[0].info.Largest.UserKey) {
+			run = run[1:]
+		}
+		if len(run) == 0 {
+			continue
+		}
 		if filter, isLoaded := run[0].getIDFilter(); isLoaded && len(run) == 1 {
 			p.idFilters = append(p.idFilters, filter)
 		} else {

@@ -136,7 +136,7 @@ func (c *FileCache) ListFiles(database *pebble.DB, previous *FileSet) *FileSet {
 		}
 	}
 	for _, partition := range set.partitions {
-		partition.collectIDFilters()
+		partition.collectIDFilters(c.policy)
 	}
 	return set
 }

@@ -45,6 +45,8 @@ const (
 type FilterPolicy struct {
 	// ParseID is part of the stored format: its result for a key must never change.
 	ParseID func(key []byte) (id []byte, isID bool)
+	// ExcludesIDs, if not nil, may report true for the bounds of a file if no id is between them.
+	ExcludesIDs func(first, last []byte) bool
 	// BitsPerKey sizes the part for other keys in new filters. Reading does not depend on it.
 	BitsPerKey int
 }

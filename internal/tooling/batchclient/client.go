@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -24,6 +26,8 @@ const (
 	retryTimeout = time.Minute
 	retryDelay   = 200 * time.Millisecond
 	dialTimeout  = 3 * time.Second
+	// Retries that last for warningDelay are logged, once in each warningInterval.
+	warningDelay, warningInterval = 2 * time.Second, 10 * time.Second
 	// MaxTransactionBytes is where a TXN should end. It is below the size at which transactions take turns.
 	MaxTransactionBytes = 128 << 10
 )
@@ -37,6 +41,7 @@ type Client struct {
 	transactionCount atomic.Int64
 	// attemptDuration is a time.Duration.
 	attemptDuration atomic.Int64
+	warnings        rate.Sometimes
 }
 
 // New connects with the addresses and credentials of options to a cluster of shardCount shards. Its transaction ids contain toolName.
@@ -56,6 +61,7 @@ func New(options redis.ClusterOptions, shardCount int, toolName string) *Client 
 	options.MaxRedirects, options.DialerRetries, options.DialTimeout = -1, 1, dialTimeout
 	options.ContextTimeoutEnabled, options.ReadTimeout = true, retryTimeout
 	c, name := &Client{client: redis.NewClusterClient(&options), idPrefixes: map[base.ShardID]string{}}, rand.Text()
+	c.warnings.Interval = warningInterval
 	c.client.OnNewNode(func(node *redis.Client) { node.AddHook(commandTimeoutHook{}) })
 	for number := 0; len(c.idPrefixes) < shardCount; number++ {
 		prefix := fmt.Sprintf("{%d}%s:%s:", number, toolName, name)
@@ -93,16 +99,6 @@ func disableLinger(connection net.Conn) {
 
 // Close closes the connections.
 func (c *Client) Close() error { return c.client.Close() }
-
-// ReadTime returns the time of one node, and the local time at which it was requested.
-func (c *Client) ReadTime(ctx context.Context) (nodeTime, requestTime time.Time, err error) {
-	err = c.retryAttempts(ctx, func(ctx context.Context) (err error) {
-		requestTime = time.Now()
-		nodeTime, err = c.client.Time(ctx).Result()
-		return err
-	})
-	return nodeTime, requestTime, err
-}
 
 // FindShard returns the shard of key.
 func (c *Client) FindShard(key []byte) base.ShardID {
@@ -175,6 +171,11 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(context.Context
 		c.attemptDuration.Store(int64(time.Since(startTime)))
 		if err == nil || !isRetryable(err) || time.Now().After(deadline) {
 			return err
+		}
+		if remaining := time.Until(deadline); retryTimeout-remaining >= warningDelay && ctx.Err() == nil {
+			c.warnings.Do(func() {
+				slog.Warn("waiting for the cluster", "error", err.Error(), "remaining_time", remaining.Round(time.Second))
+			})
 		}
 		c.client.ReloadState(ctx)
 		select {

@@ -25,7 +25,13 @@ type Status struct {
 	UnderReplicatedShardCount int          `json:"under_replicated_shard_count"`
 	MisplacedLeaderCount      int          `json:"misplaced_leader_count"`
 	Nodes                     []NodeStatus `json:"nodes"`
+	Snapshots                 struct {
+		EarliestCheckpointTime time.Time `json:"earliest_checkpoint_time"`
+	} `json:"snapshots"`
 }
+
+// HasCheckpoints reports whether later cuts can be restored from local checkpoints.
+func (s Status) HasCheckpoints() bool { return !s.Snapshots.EarliestCheckpointTime.IsZero() }
 
 // NodeStatus is one node in Status.
 type NodeStatus struct {

@@ -30,11 +30,11 @@ func getSelectablePorts() (first, end int) {
 	return lastEphemeral + 1, portCount
 }
 
-// PortReservation is a range of consecutive TCP ports that other callers of ReservePorts, in any
-// process, will not select. The lock on each TCP port is a UDP socket with the same number.
+// PortReservation is a range of consecutive ports that other callers of ReservePorts, in any
+// process, will not select. The lock on each port is an abstract Unix socket with its number.
 type PortReservation struct {
 	FirstPort int
-	locks     []net.PacketConn
+	locks     []net.Listener
 }
 
 // ReservePorts reserves count free loopback ports from firstPort. If firstPort is 0, it selects one.
@@ -67,7 +67,7 @@ func ReservePorts(firstPort, count int) (reservation *PortReservation, err error
 
 func (r *PortReservation) lockPorts(count int) error {
 	for port := r.FirstPort; port < r.FirstPort+count; port++ {
-		lock, err := net.ListenPacket("udp4", formatAddress(port))
+		lock, err := net.Listen("unix", "@stillpoint-port-"+strconv.Itoa(port))
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ var actions = []action{
 	{"dead-link", kindFault, blockLink},
 	{"slow-network", kindFault, delayLinks},
 	{"reset-connections", kindFault, resetConnections},
+	{"bad-datagrams", kindFault, disturbDatagrams},
 	{"stall-disk", kindFault, stallDisk},
 	{"fill-disk", kindFault, fillDisk},
 	{"empty-disk", kindFault, emptyDisk},
@@ -51,7 +52,8 @@ var actions = []action{
 	{"settings", kindCommand, changeSettings},
 	{"move-shard", kindCommand, moveShard},
 	{"hot-spot", kindCommand, createHotSpot},
-	{"transaction-status", kindCommand, checkTransactionStatus},
+	{"transaction-status", kindCommand, readTransactionStatuses},
+	{"prefix-scan", kindCommand, scanPrefixes},
 	{"drain", kindCommand, drainNode},
 	{"replace-node", kindCommand, replaceNode},
 	{"pause-writes", kindCommand, pauseWrites},
@@ -62,11 +64,15 @@ var actions = []action{
 	{"restore", kindIncident, restoreCut},
 	{"restore-checkpoint", kindIncident, restoreFromCheckpoints},
 	{"restore-cut-off", kindIncident, restoreOverCutOffNodes},
+	{"revert", kindIncident, revertBadWrites},
 	{"recover", kindIncident, recoverDestroyedNodes},
+	{"confirm-repair", kindIncident, confirmRepair},
 	{"recover-cut-off", kindIncident, recoverCutOffNodes},
 	{"roll-back-disk", kindIncident, rollBackDisk},
 	{"roll-back-pair", kindIncident, rollBackPair},
 	{"roll-back-all", kindIncident, rollBackAll},
+	{"copy-majority", kindIncident, copyMajority},
+	{"copy-all-and-join", kindIncident, copyAllAndJoin},
 	{"move-servers", kindIncident, moveServers},
 	{"clone", kindIncident, startClones},
 	{"fork", kindIncident, forkCluster},
@@ -74,6 +80,11 @@ var actions = []action{
 	{"pause-cut-off", kindIncident, pauseCutOffNodes},
 	{"damage-pack", kindIncident, damagePack},
 	{"straggler", kindIncident, probeStraggler},
+	{"past-cuts", kindIncident, readPastCuts},
+	{"datagram-repair", kindIncident, probeDatagramRepair},
+	{"switchover", kindIncident, switchSites},
+	{"promote", kindIncident, failOverAndBack},
+	{"follow-incident", kindIncident, followIncident},
 }
 
 func selectActions(names []string) (selected []action, err error) {
@@ -88,4 +99,8 @@ func selectActions(names []string) (selected []action, err error) {
 		selected = append(selected, actions[index])
 	}
 	return selected, nil
+}
+
+func selectKind(table []action, kind actionKind) []action {
+	return slices.DeleteFunc(slices.Clone(table), func(a action) bool { return a.kind != kind })
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	stored "github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/tooling/history"
 	"github.com/lirawell/stillpoint/internal/tooling/nodesim/device"
 )
 
@@ -31,6 +32,9 @@ func compareCutTimes(first, second *cut) int { return first.CutTime.Compare(seco
 // auditor reads cuts from the repository alone (P9), and checks them against the clients' records.
 type auditor struct {
 	source *repository.Repository
+	// other is the auditor of the last site with which this one was paired, or nil.
+	other          *auditor
+	isOfSecondSite bool
 
 	mutex   sync.Mutex
 	records []*record
@@ -38,10 +42,11 @@ type auditor struct {
 	// failedIDs has the attempts that were reported as FAILED.
 	failedIDs []string
 	// heldID is a snapshot with an acknowledged hold.
-	heldID string
+	heldID       string
+	inactivities []inactivity
 }
 
-func newAuditor(store *device.Store) *auditor {
+func newAuditor(store *device.Store, repositoryPath string) *auditor {
 	client, _ := store.NewClient("").OpenDriver(context.Background(), repositoryPath, nil) // It cannot fail.
 	return &auditor{source: repository.New(client, repository.Options{}), cuts: map[string]*cut{}}
 }
@@ -154,7 +159,7 @@ func (a *auditor) checkCuts(ctx context.Context, random *rand.Rand) error {
 	for index := 0; err == nil && index < min(sampleCount, len(listed)); index++ {
 		_, err = a.readCut(ctx, drawElement(random, listed...).Manifest)
 	}
-	if err == nil {
+	if err == nil && !a.isOfSecondSite {
 		_, err = a.readSnapshot(ctx, a.heldID)
 	}
 	if err == nil {
@@ -168,7 +173,12 @@ func (a *auditor) checkCuts(ctx context.Context, random *rand.Rand) error {
 			continue
 		}
 		c.isChecked = true
-		if err := a.checkCut(c); err != nil {
+		if c.SourceCut.ID != "" {
+			err = a.compareWithSourceCut(ctx, c)
+		} else {
+			err = a.checkCut(c)
+		}
+		if err != nil {
 			return fmt.Errorf("cut %s of %s: %w", c.ID, c.CutTime.Format(time.StampMilli), err)
 		}
 	}
@@ -186,21 +196,41 @@ func (a *auditor) checkFailedAttempts(ctx context.Context, series string, failed
 }
 
 func (a *auditor) checkCut(c *cut) error {
+	contentsTime, isEmpty := a.findContentsTime(c)
 	for _, r := range slices.Backward(a.records) {
-		if r.origin.After(c.CutEndTime) || r.generation > c.Generation {
+		if isEmpty || r.origin.After(c.CutEndTime) || r.generation > c.Generation && !a.isOfSecondSite {
 			continue
 		}
 		observed := observation{state: c.state, mayBePartial: c.IsPartial()}
-		observed.Start, observed.End = c.CutStartTime.Sub(r.origin), c.CutEndTime.Sub(r.origin)
-		followsLoss := r.hasLoss() && observed.End >= r.rewind.start
-		observed.followsRewind = followsLoss || r.rewind != nil && !r.hasLoss() && c.Generation >= r.rewind.generation
-		if c.IsPartial() && !followsLoss {
+		observed.Start, observed.End = contentsTime.Sub(r.origin), c.CutEndTime.Sub(r.origin)
+		observed.followsRewind = a.followsRewind(r, c, observed.Interval)
+		if c.IsPartial() && (!r.hasLoss() || !observed.followsRewind) {
 			return errors.New("the cut is PARTIAL, but no majority was lost")
 		}
+		if c.IsPartial() && r.isConfirmedAt(observed.Start) {
+			return errors.New("the cut is PARTIAL, but the repair was confirmed")
+		}
+		// The operator confirms a repair without making one.
+		observed.mayBePartial = observed.mayBePartial || r.isPartial() && r.mayBeConfirmedAt(observed.End)
 		if c.IsPartial() && r.hasChecksum {
 			return errors.Join(r.checkState(observed), r.checkPartialCut(observed, c.committedIDs))
 		}
 		return r.checkState(observed)
 	}
 	return convertToError(compareStates(c.state, nil))
+}
+
+// followsRewind reports whether c, whose contents are from within interval, may show the effect of the rewind of r.
+func (a *auditor) followsRewind(r *record, c *cut, interval history.Interval) bool {
+	switch {
+	case r.rewind == nil:
+		return false
+	case a.isOfSecondSite: // It serves only after the rewind.
+		return true
+	case r.hasLoss():
+		return interval.End >= r.rewind.start
+	case r.rewind.isPromotion:
+		return interval.Start >= r.rewind.start
+	}
+	return c.Generation >= r.rewind.generation
 }

@@ -175,7 +175,7 @@ func (r *record) checkForks() error {
 	return nil
 }
 
-// checkReads checks that the registers are linearizable, and that no read has seen part of a transfer.
+// checkReads checks that the registers and the statuses of transfers are linearizable, and that no read has seen part of a transfer.
 func (r *record) checkReads() error {
 	var operations []history.RegisterOperation
 	for _, operation := range r.registers {
@@ -188,6 +188,7 @@ func (r *record) checkReads() error {
 		}
 	}
 	_, result := history.CheckLinearizability(operations, time.Minute)
+	result.Merge(r.checkStatuses())
 	for _, total := range r.totals {
 		if !r.isPartial() || total.endTime < r.rewind.partialTime {
 			result.Merge(history.CheckTotal(total.sum, int64(r.ledger.AccountCount)*r.ledger.OpeningBalance))

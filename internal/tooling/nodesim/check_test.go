@@ -60,6 +60,16 @@ func TestEveryCheckCanFail(t *testing.T) {
 		r.rewind = &rewind{start: 10 * time.Second, end: 11 * time.Second, source: r.buildState(0), safety: c.state}
 		c.state = r.buildState(present...)
 	}
+	promoteFirstWrite := func(r *record, c *cut, present ...history.Sequence) {
+		restoreFirstWrite(r, c, present...)
+		r.rewind.isPromotion, r.rewind.generation = true, c.Generation+1
+	}
+	observeStatusAroundRestore := func(observed observedStatus) func(*record, *cut) {
+		return func(r *record, c *cut) {
+			restoreFirstWrite(r, c, 0)
+			r.statuses = []observedStatus{observed}
+		}
+	}
 	for _, test := range []struct {
 		name, expected string
 		change         func(*record, *cut)
@@ -91,8 +101,23 @@ func TestEveryCheckCanFail(t *testing.T) {
 			markPartial(r, c)
 			c.state[r.ledger.GetAccountKey(0)] = "1"
 		}},
+		{"PARTIAL after a confirmed repair", "was confirmed", func(r *record, c *cut) {
+			loseWritesFrom(r, 0)
+			markPartial(r, c)
+			r.rewind.confirmation = history.Interval{Start: 12 * time.Second, End: 13 * time.Second}
+		}},
+
+		{"exact promotion", "", func(r *record, c *cut) { promoteFirstWrite(r, c, 0) }},
+		{"promotion without a write of its cut", "key 0", func(r *record, c *cut) { promoteFirstWrite(r, c) }},
+		{"promotion with a later write", "key 1", func(r *record, c *cut) { promoteFirstWrite(r, c, 0, 1) }},
 
 		{"read of half a transfer", "the total is 1", func(r *record, _ *cut) { r.totals = []observedTotal{{sum: 1}} }},
+		{"correct status", "", func(r *record, _ *cut) { r.statuses = []observedStatus{{1, "COMMITTED", 9 * time.Second}} }},
+		{"unknown id", "TXNSTATUS", func(r *record, _ *cut) { r.statuses = []observedStatus{{1, "", 9 * time.Second}} }},
+		{"unknown id before a restore", "TXNSTATUS", observeStatusAroundRestore(observedStatus{1, "", 9 * time.Second})},
+		{"unknown id during a restore", "", observeStatusAroundRestore(observedStatus{1, "", 10 * time.Second})},
+		{"unknown id of the restored cut", "TXNSTATUS", observeStatusAroundRestore(observedStatus{0, "", 12 * time.Second})},
+		{"other outcome after a restore", "TXNSTATUS", observeStatusAroundRestore(observedStatus{1, "FAILED", 12 * time.Second})},
 		{"stale read", "Porcupine", func(r *record, _ *cut) {
 			r.registers = []history.RegisterOperation{{Written: "new", EndTime: 1}, {HasObserved: true, SendTime: 2, EndTime: 3}}
 		}},
@@ -133,8 +158,58 @@ func TestWrongFeedIsAViolation(t *testing.T) {
 	const set, deletion, id = `{"type":"set","key":"journal:a:1","value":"v"}` + "\n", `{"type":"delete","key":"old"}` + "\n", `{"type":"transaction","id":"pay:a:1"}` + "\n"
 	before, after := &cut{state: state{"old": "v"}}, &cut{state: state{"journal:a:1": "v"}}
 	for lines, isCorrect := range map[string]bool{set + deletion + id: true, deletion + id: false, set + id: false, set + deletion: false, set + deletion + id + id: false} {
-		if err := checkFeedLines([]byte(lines), before, after); (err == nil) != isCorrect {
+		if err := checkFeedLines([]byte(lines), before, after, false); (err == nil) != isCorrect {
 			t.Errorf("the violation is %v for the lines\n%s", err, lines)
+		}
+	}
+}
+
+func TestSecondPrimaryIsAViolation(t *testing.T) {
+	first, second := new(site), new(site)
+	roles, earlyTime, lateTime := &roleMonitor{primary: first}, time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	if roles.observeAnswer(second, earlyTime) == nil {
+		t.Error("a standby must not answer before a command promotes it")
+	}
+	roles.permitTakeover(second)
+	if err := errors.Join(roles.observeAnswer(first, earlyTime), roles.observeAnswer(second, earlyTime), roles.observeAnswer(first, earlyTime)); err != nil {
+		t.Errorf("the violation is %v for a delayed answer of the former primary, expected none", err)
+	}
+	if roles.observeAnswer(first, lateTime) == nil {
+		t.Error("a former primary must not answer a request that was sent after its successor's first answer")
+	}
+}
+
+func TestStandbyCutThatDiffersFromItsSourceIsAViolation(t *testing.T) {
+	source, own := &cut{state: state{"key": "v"}}, &cut{state: state{"key": "v"}}
+	own.SourceCut.ID = "source"
+	a := &auditor{other: &auditor{cuts: map[string]*cut{"source": source}}}
+	if err := a.compareWithSourceCut(t.Context(), own); err != nil {
+		t.Errorf("the violation is %v for equal cuts, expected none", err)
+	}
+	if own.state["other"] = "v"; a.compareWithSourceCut(t.Context(), own) == nil {
+		t.Error("a standby's cut must have no key that its source lacks")
+	}
+}
+
+func TestUndecidedTransferIsAViolation(t *testing.T) {
+	r, interval := newTestRecord(), history.Interval{Start: time.Second, End: 2 * time.Second}
+	r.writes[2].Outcome = history.OutcomeFailed
+	if err := r.checkTransfersDecided(interval); err != nil {
+		t.Errorf("the violation is %v for a failure after the interval, expected none", err)
+	}
+	if r.writes[1].IsAmbiguous = true; r.checkTransfersDecided(interval) == nil {
+		t.Error("a transfer of the interval must not need a resend after UNKNOWN")
+	}
+}
+
+func TestWrongPrefixScanIsAViolation(t *testing.T) {
+	for texts, isCorrect := range map[string]bool{"": true, "a 1 b 1": true, "a 1": false, "b 1 a 1": false, "a 1 b 2": false, "a 1 b 1 c 1": false} {
+		var page []resp.Reply
+		for text := range strings.FieldsSeq(texts) {
+			page = append(page, resp.Reply{Text: []byte(text)})
+		}
+		if isWholePage(page, []string{"a", "b"}) != isCorrect {
+			t.Errorf("isWholePage(%q) = %t, expected %t", texts, !isCorrect, isCorrect)
 		}
 	}
 }

@@ -23,6 +23,7 @@ const requestTimeout = 2 * time.Second
 // client is a cluster client on a host of its own.
 type client struct {
 	*clusterclient.Client
+	site  *site
 	trace *slog.Logger
 }
 
@@ -39,7 +40,7 @@ func (s *site) connectClient(host string) (client, error) {
 	connected, err := clusterclient.Connect(s.ctx, clusterclient.Options{
 		Addresses: listAddresses(s.listMachines(), clientPort), ConnectionsPerNode: 2, Dial: s.network.NewSockets(host).Dial,
 	})
-	return client{connected, s.Trace.With("host", host)}, err
+	return client{connected, s, s.Trace.With("host", host, "site", s.subnet)}, err
 }
 
 // send routes a command by its first argument, and resends it until timeout.
@@ -58,6 +59,11 @@ func (c client) send(timeout time.Duration, arguments ...string) response {
 	received := <-responses
 	c.trace.Debug("request", "command", fmt.Sprintf("%.40s", arguments), "duration", time.Since(startTime),
 		"reply", fmt.Sprintf("%.200s", received.Reply), "error", received.err, "is_ambiguous", received.isAmbiguous)
+	if roles := c.site.roles.Load(); roles != nil && (received.isSuccess() || received.HasErrorCode("GUARDFAILED")) {
+		if err := roles.observeAnswer(c.site, startTime); err != nil {
+			c.site.fail(err)
+		}
+	}
 	return received
 }
 

@@ -181,6 +181,20 @@ func upgradeCluster(r *round, random *rand.Rand) error {
 	return tryRoute(r, membership.FinalizeRoute, membership.FinalizeRequest{ClusterVersion: base.MaxClusterVersion})
 }
 
+// finishUpgrade returns once the cluster is healthy and has the newest cluster version.
+func (r *round) finishUpgrade(random *rand.Rand) error {
+	return retryUntil(time.Minute, func() error {
+		if err := r.site.repair(); err != nil {
+			return err
+		}
+		status, err := r.site.getStatus()
+		if err != nil || status.ClusterVersion == base.MaxClusterVersion {
+			return err
+		}
+		return cmp.Or(upgradeCluster(r, random), fmt.Errorf("the cluster version stays %d, expected %d", status.ClusterVersion, base.MaxClusterVersion))
+	})
+}
+
 // writeLargeValues fills the memtables and the log, so that the servers flush, compact and truncate.
 func writeLargeValues(r *round, random *rand.Rand) error {
 	const keyCount, valueBytes = 160, 128 << 10

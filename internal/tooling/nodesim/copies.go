@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
+	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/server/node"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 	"github.com/lirawell/stillpoint/internal/tooling/nodesim/device"
@@ -49,13 +50,52 @@ func moveServers(r *round, random *rand.Rand) error {
 	return nil
 }
 
+// copyMajority restarts two servers on complete copies of their files, and a third on an empty disk. The others get
+// replicas and leaderships of shards that await a redo, while many transfers are in flight.
+func copyMajority(r *round, random *rand.Rand) error {
+	const minNodeCount = 4
+	if err := r.site.repair(); err != nil || r.site.nodeCount < minNodeCount {
+		return err
+	}
+	status, err := r.site.getStatus()
+	if err != nil {
+		return err
+	}
+	machines := r.site.shuffleMachines(random)
+	emptied, copied := machines[0], machines[1:3]
+	r.site.hasLostWitness.Store(true)
+	killServers(machines)
+	emptied.replaceDisk(device.NewDisk())
+	for _, m := range copied {
+		m.replaceDisk(m.getDisk().CopyFiles())
+	}
+	r.site.startMachines()
+	for _, member := range status.Nodes {
+		if slices.Contains(copied, r.site.findMachine(status, member.ID)) {
+			go func() {
+				_ = tryRoute(r, membership.DrainNodeRoute, membership.NodeRequest{Node: member.ID, KeepsReplicas: true})
+			}()
+			break
+		}
+	}
+	if err := retryUntil(repairTimeout, func() error {
+		_, err := r.site.getStatus()
+		return err
+	}); err != nil {
+		return err
+	}
+	r.startBurst(4500 * time.Millisecond)
+	time.Sleep(6 * time.Second)
+	return nil
+}
+
 // copySite returns stopped servers at other addresses, on volume snapshots of machines that are at most maxSkew apart.
 func (r *round) copySite(random *rand.Rand, machines []*machine, maxSkew time.Duration) (copied *site, destroy func()) {
-	copied = &site{simulation: r.simulation, subnet: copySubnet, nodeCount: len(machines), config: r.site.config}
+	copied = r.newSite(copySubnet, len(machines), r.site.config)
 	for _, volume := range r.copyVolumes(random, machines, maxSkew) {
 		copied.addMachine(volume)
 	}
-	return copied, func() { killServers(copied.listMachines()) }
+	return copied, copied.destroy
 }
 
 // startClones starts undeclared copies of some or all running servers, which reach the repository and may reach
@@ -94,7 +134,7 @@ func startClones(r *round, random *rand.Rand) error {
 
 func (r *round) forbidUploads(copied *site) (permit func()) {
 	return r.store.AddFault(device.StoreFault{
-		Selects:  func(host string) bool { return strings.HasPrefix(host, copied.subnet) },
+		Selects:  copied.hasHost,
 		OnCommit: func(host, name string) { r.fail(fmt.Errorf("the copy on %s has stored %s", host, name)) },
 	})
 }

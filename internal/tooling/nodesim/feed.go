@@ -24,7 +24,7 @@ func (a *auditor) checkFeed(ctx context.Context, listed []*cut) error {
 			continue
 		}
 		lines, err := a.readFeed(ctx, before, after)
-		if err := cmp.Or(err, checkFeedLines(lines, before, after)); err != nil {
+		if err := cmp.Or(err, checkFeedLines(lines, before, after, a.hasConfirmedRepair(before, after))); err != nil {
 			return fmt.Errorf("the feed from cut %s to %s: %w", before.ID, after.ID, err)
 		}
 	}
@@ -42,8 +42,15 @@ func (a *auditor) readFeed(ctx context.Context, before, after *cut) ([]byte, err
 	return lines.Bytes(), err
 }
 
-// checkFeedLines checks that lines turn before into after, and name each transfer between them once.
-func checkFeedLines(lines []byte, before, after *cut) error {
+// hasConfirmedRepair reports whether the repair of partial transactions was confirmed between two cuts.
+func (a *auditor) hasConfirmedRepair(before, after *cut) bool {
+	return slices.ContainsFunc(a.records, func(r *record) bool {
+		return r.isPartial() && r.mayBeConfirmedAt(after.CutEndTime.Sub(r.origin)) && !r.isConfirmedAt(before.CutStartTime.Sub(r.origin))
+	})
+}
+
+// checkFeedLines checks that lines turn before into after, and unless mayBePartial is set, that they name each transfer between them once.
+func checkFeedLines(lines []byte, before, after *cut, mayBePartial bool) error {
 	applied, transferCounts := maps.Clone(before.state), map[string]int{}
 	for text := range bytes.Lines(lines) {
 		var line struct{ Type, Key, Value, ID string }
@@ -60,6 +67,9 @@ func checkFeedLines(lines []byte, before, after *cut) error {
 		}
 	}
 	result := compareStates(applied, after.state)
+	if mayBePartial {
+		return convertToError(result)
+	}
 	for key := range after.state {
 		if strings.HasPrefix(key, workload.JournalPrefix) && before.state[key] == "" {
 			transferCounts[key]--

@@ -65,6 +65,8 @@ func (m *machine) startLocked() {
 	p := &process{sockets: s.network.NewSockets(m.host), store: s.store.NewClient(m.host), terminate: terminate, exited: make(chan struct{})}
 	config, environment := m.config, node.Environment{
 		Listen: p.sockets.Listen, Dial: p.sockets.Dial, FileSystem: m.disk,
+		ListenDatagrams:           p.sockets.ListenDatagrams,
+		MinDatagramNodeCount:      s.minDatagramNodeCount,
 		OpenRepositoryDriver:      p.store.OpenDriver,
 		CreateRepositoryDirectory: func(string) error { return nil },
 		Seed:                      s.Seed<<32 + m.site.startCount.Add(1),

@@ -54,6 +54,7 @@ type record struct {
 	writes    []history.Operation
 	registers []history.RegisterOperation
 	totals    []observedTotal
+	statuses  []observedStatus
 	forks     []forkedState
 	// rewind is nil unless an action has discarded acknowledged writes.
 	rewind *rewind
@@ -72,18 +73,22 @@ type forkedState struct {
 	isSkewed bool
 }
 
-// rewind describes a restore, or a loss of replicas, that lasted from start to end.
+// rewind describes a restore, a promotion or a loss of replicas, that lasted from start to end.
 type rewind struct {
 	start, end time.Duration
-	// isLost reports whether a write to slot that ended at endTime may be lost. It is nil for a restore.
+	// isLost reports whether a write to slot that ended at endTime may be lost. It is nil for a restore or a promotion.
 	isLost func(slot base.Slot, endTime time.Duration) bool
 	// isPartial is set if the operator was told that transactions may be partial. Clients may see that from partialTime on.
 	isPartial   bool
 	partialTime time.Duration
+	// `shard recover --confirm-repair` has run during confirmation, unless that is zero.
+	confirmation history.Interval
 
 	// A restore has loaded source as generation. safety is nil without a safety snapshot.
 	source, safety state
 	generation     base.Generation
+	// isPromotion is set if a standby has loaded source. generation is then unknown.
+	isPromotion bool
 }
 
 func newRecord(name string, seed uint64) *record {
@@ -135,3 +140,11 @@ func (r *record) endRewind(ended rewind) {
 func (r *record) hasLoss() bool { return r.rewind != nil && r.rewind.isLost != nil }
 
 func (r *record) isPartial() bool { return r.rewind != nil && r.rewind.isPartial }
+
+func (r *record) mayBeConfirmedAt(instant time.Duration) bool {
+	return r.rewind != nil && r.rewind.confirmation.End != 0 && instant >= r.rewind.confirmation.Start
+}
+
+func (r *record) isConfirmedAt(instant time.Duration) bool {
+	return r.mayBeConfirmedAt(instant) && instant > r.rewind.confirmation.End
+}

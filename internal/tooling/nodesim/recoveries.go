@@ -1,7 +1,10 @@
 package nodesim
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/history"
 )
 
 // drawLostMachines returns two or three machines of a healthy cluster, and a voter of the system group that is none of them.
@@ -29,10 +33,11 @@ func (r *round) drawLostMachines(random *rand.Rand) (lost []*machine, survivor *
 }
 
 // delayReplication lets survivor fall behind the lost machines, while many transfers are in flight.
-func (r *round) delayReplication(random *rand.Rand, lost []*machine, survivor *machine) (removeFault func()) {
+// Some of them may be too large for a redo, and are if isPadded is set.
+func (r *round) delayReplication(random *rand.Rand, lost []*machine, survivor *machine, isPadded bool) (removeFault func()) {
 	removeFault = r.blockLinksBetween(listAddresses(lost, ""), []string{survivor.host})
 	time.Sleep(drawDuration(random, time.Millisecond, 8*time.Second))
-	if random.IntN(3) == 0 {
+	if random.IntN(3) == 0 || isPadded {
 		r.update(func() { r.firstPaddedSequence.Store(uint32(len(r.writes))) })
 	}
 	r.startBurst(30 * time.Millisecond)
@@ -42,11 +47,41 @@ func (r *round) delayReplication(random *rand.Rand, lost []*machine, survivor *m
 
 // recoverDestroyedNodes destroys the majority of some shards, and recovers them.
 func recoverDestroyedNodes(r *round, random *rand.Rand) error {
+	return r.destroyAndRecover(random, false)
+}
+
+// confirmRepair makes partial transactions likely, and runs `shard recover --confirm-repair` during faults. Later cuts must be COMPLETE.
+func confirmRepair(r *round, random *rand.Rand) error {
+	if err := cmp.Or(r.destroyAndRecover(random, true), r.site.repair()); err != nil {
+		return err
+	}
+	r.Trace.Info("confirming a repair", "is_partial", r.isPartial())
+	faults := r.startActions(random, random.IntN(3), 0)
+	time.Sleep(drawDuration(random, 50*time.Millisecond, 3*time.Second))
+	confirmation := history.Interval{Start: r.readClock()}
+	err := retryUntil(repairTimeout, func() error {
+		_, err := callRoute(r.site, recovery.ConfirmRepairRoute, admin.Empty{})
+		return err
+	})
+	confirmation.End = r.readClock()
+	r.update(func() { r.rewind.confirmation = confirmation })
+	faults.Wait()
+	if err := cmp.Or(err, r.site.repair()); err != nil {
+		return fmt.Errorf("confirm the repair: %w", err)
+	}
+	if status, err := r.site.getStatus(); err != nil || status.HasPartialTransactions {
+		return cmp.Or(err, errors.New("the status reports partial transactions, but the repair was confirmed"))
+	}
+	_, err = r.requireSnapshot()
+	return err
+}
+
+func (r *round) destroyAndRecover(random *rand.Rand, isPadded bool) error {
 	lost, survivor, err := r.drawLostMachines(random)
 	if err != nil {
 		return err
 	}
-	defer r.delayReplication(random, lost, survivor)()
+	defer r.delayReplication(random, lost, survivor, isPadded)()
 	for _, m := range lost {
 		m.cutPower(random)
 	}

@@ -34,9 +34,13 @@ var clientHosts = []string{"198.51.100.1", "198.51.100.2", "198.51.100.3"}
 type round struct {
 	*simulation
 	*record
+	site    *site
+	auditor *auditor
 	table   []action
 	clients []client
 	load    sync.WaitGroup
+	// secondAuditor is nil unless the cluster has had a standby in this round.
+	secondAuditor *auditor
 	// firstCut is the snapshot that precedes the load, and final the state after it.
 	firstCut *cut
 	final    state
@@ -49,13 +53,9 @@ func (r *round) run(previous *round, table []action, random *rand.Rand) error {
 	r.Trace.Info("starting a round", "name", r.name)
 	r.table = table
 	earlierFailureCount := len(r.auditor.failedIDs)
-	for _, host := range clientHosts {
-		connected, err := r.site.connectClient(host)
-		if err != nil {
-			return err
-		}
-		defer connected.Close()
-		r.clients = append(r.clients, connected)
+	defer r.closeClients()
+	if err := r.connectClients(); err != nil {
+		return err
 	}
 	if err := r.prepare(previous); err != nil {
 		return err
@@ -80,6 +80,23 @@ func (r *round) run(previous *round, table []action, random *rand.Rand) error {
 		status, err := callRoute(r.site, snapshot.StatusRoute, admin.Empty{})
 		return cmp.Or(err, r.auditor.checkFailedAttempts(r.ctx, status.Series, r.auditor.failedIDs[earlierFailureCount:]))
 	})
+}
+
+func (r *round) connectClients() error {
+	for _, host := range clientHosts {
+		connected, err := r.site.connectClient(host)
+		if err != nil {
+			return err
+		}
+		r.clients = append(r.clients, connected)
+	}
+	return nil
+}
+
+func (r *round) closeClients() {
+	for _, connected := range r.clients {
+		connected.Close()
+	}
 }
 
 // prepare takes over the state of the previous round, opens the accounts and takes a snapshot.
@@ -136,7 +153,7 @@ func (r *round) startActions(random *rand.Rand, faultCount, commandCount int) *s
 }
 
 func (r *round) runActions(kind actionKind, count int, random *rand.Rand) {
-	candidates := slices.DeleteFunc(slices.Clone(r.table), func(a action) bool { return a.kind != kind })
+	candidates := selectKind(r.table, kind)
 	for ; count > 0 && len(candidates) > 0; count-- {
 		time.Sleep(drawDuration(random, 50*time.Millisecond, 2*time.Second))
 		drawn := drawElement(random, candidates...)
@@ -154,6 +171,11 @@ func (r *round) check(random *rand.Rand) error {
 		return err
 	}
 	defer reader.Close()
+	if r.secondAuditor != nil {
+		if err := r.secondAuditor.checkCuts(r.ctx, random); err != nil {
+			return fmt.Errorf("the second site: %w", err)
+		}
+	}
 	if err := errors.Join(r.checkReads(), r.checkForks(), r.checkCluster(reader), r.auditor.checkCuts(r.ctx, random)); err != nil || r.isPartial() {
 		return err
 	}

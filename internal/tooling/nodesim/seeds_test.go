@@ -28,6 +28,7 @@ var scenarios = []struct {
 	{"recovery", "snapshot,recover", 30},
 	{"clone", "kill,snapshot,clone", 7},
 	{"fork", "kill,snapshot,fork", 8},
+	{"datagrams", "bad-datagrams,kill,partition,snapshot,prefix-scan,transaction-status", 10},
 }
 
 func TestScenarios(t *testing.T) {

@@ -37,8 +37,8 @@ type simulation struct {
 	fail    context.CancelCauseFunc
 	network *device.Network
 	store   *device.Store
-	site    *site
-	auditor *auditor
+	// minDatagramNodeCount is that of node.Environment.
+	minDatagramNodeCount int
 }
 
 // Run returns the first violation of a promise, or nil. It must be called in a synctest bubble, once
@@ -50,7 +50,9 @@ func Run(options Options) error {
 	}
 	s := &simulation{Options: options, network: device.NewNetwork(), store: device.NewStore()}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
-	s.auditor = newAuditor(s.store)
+	if usesDatagrams(s.Seed, table) {
+		s.minDatagramNodeCount = 1
+	}
 	go func() { s.fail(s.runRounds(table)) }()
 	<-s.ctx.Done()
 	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
@@ -60,14 +62,16 @@ func Run(options Options) error {
 	return nil
 }
 
-func (s *simulation) runRounds(table []action) (err error) {
+func (s *simulation) runRounds(table []action) error {
 	random := rand.New(rand.NewPCG(s.Seed, 0))
-	if s.site, err = s.formSite(random); err != nil {
+	production, err := s.formSite(random)
+	if err != nil {
 		return fmt.Errorf("form the cluster: %w", err)
 	}
 	var previous *round
+	auditor := newAuditor(s.store, repositoryPath)
 	for number := range s.RoundCount {
-		current := &round{simulation: s, record: newRecord(fmt.Sprint("round", number), random.Uint64())}
+		current := &round{simulation: s, site: production, auditor: auditor, record: newRecord(fmt.Sprint("round", number), random.Uint64())}
 		if err := current.run(previous, table, splitRandom(random)); err != nil {
 			return fmt.Errorf("round %d: %w", number, err)
 		}

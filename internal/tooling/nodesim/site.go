@@ -29,7 +29,7 @@ const (
 	replicationFactor = 3
 	// repositoryPath cannot exist, so code that bypasses the Environment fails.
 	repositoryPath = "/dev/null/repository"
-	// All hosts are in the address blocks for documentation.
+	// No host has a public address.
 	productionSubnet = "192.0.2."
 	operatorHost     = "198.51.100.100"
 	// repairTimeout is the time in which a cluster without faults must become healthy.
@@ -42,12 +42,14 @@ const (
 // site has the machines of one cluster, and does its operator's routine work.
 type site struct {
 	*simulation
-	subnet string
+	subnet, repositoryPath string
 	// nodeCount is the number of machines that the operator maintains.
 	nodeCount  int
 	startCount atomic.Uint64
 	// hasLostWitness is set from the loss of a disk until the next repair. Only then may a restart need the operator.
 	hasLostWitness atomic.Bool
+	// roles, unless nil, observes the answers to the clients.
+	roles atomic.Pointer[roleMonitor]
 
 	mutex sync.Mutex
 	// config is that of a new machine, without its addresses.
@@ -57,25 +59,41 @@ type site struct {
 }
 
 func (s *simulation) formSite(random *rand.Rand) (*site, error) {
-	formed := &site{simulation: s, subnet: productionSubnet, nodeCount: 3 + random.IntN(3), config: node.Config{
+	formed := s.newSite(productionSubnet, 3+random.IntN(3), node.Config{
 		DataDirectory: dataDirectory, MemoryBytes: node.MinMemoryBytes, TransactionRetention: time.Hour, ScrubInterval: 10 * time.Second,
 		Security:          auth.Options{IsInsecure: true},
 		DeploymentName:    drawElement(random, "", "production"),
 		RebuildDelay:      drawElement(random, time.Minute, node.DefaultRebuildDelay),
 		MaxClusterVersion: drawElement(random, base.MinClusterVersion, base.MaxClusterVersion, base.MaxClusterVersion),
-	}}
-	s.Trace.Info("forming a cluster", "node_count", formed.nodeCount, "cluster_version", formed.config.MaxClusterVersion, "deployment_name", formed.config.DeploymentName)
-	for range formed.nodeCount {
-		formed.addMachine(device.NewDisk())
+	})
+	return formed, formed.initializeCluster(random)
+}
+
+// newSite returns a site without machines.
+func (s *simulation) newSite(subnet string, nodeCount int, config node.Config) *site {
+	return &site{simulation: s, subnet: subnet, repositoryPath: repositoryPath, nodeCount: nodeCount, config: config}
+}
+
+func (s *site) initializeCluster(random *rand.Rand) error {
+	s.Trace.Info("forming a cluster", "node_count", s.nodeCount, "cluster_version", s.config.MaxClusterVersion, "deployment_name", s.config.DeploymentName)
+	for range s.nodeCount {
+		s.addMachine(device.NewDisk())
 	}
-	formed.startMachines()
-	go formed.acceptDisks()
-	request := membership.InitRequest{ShardCount: 4 + random.IntN(5), ReplicationFactor: replicationFactor, NodeCount: formed.nodeCount, RepositoryURL: repositoryPath}
-	_, err := callRoute(formed, membership.InitRoute, request)
-	if err == nil {
-		err = formed.repair()
+	s.startMachines()
+	go s.acceptDisks()
+	request := membership.InitRequest{ShardCount: 4 + random.IntN(5), ReplicationFactor: replicationFactor, NodeCount: s.nodeCount, RepositoryURL: s.repositoryPath}
+	if _, err := callRoute(s, membership.InitRoute, request); err != nil {
+		return err
 	}
-	return formed, err
+	return s.repair()
+}
+
+// destroy ends all servers for good.
+func (s *site) destroy() {
+	for _, m := range s.listMachines() {
+		m.kill()
+		s.removeMachine(m)
+	}
 }
 
 // addMachine adds a machine whose server is stopped.

@@ -8,7 +8,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
 )
 
-// clockToleranceMillis is how far the clock of a shard may be from that of the node that answered TIME. PTTL gives only a
+// clockToleranceMillis is how far the clock of a shard may be from the median clock of the leaders. PTTL gives only a
 // relative time, so a live expiry time is known no better.
 const clockToleranceMillis = 500
 
@@ -20,8 +20,8 @@ type clusterClock struct {
 }
 
 func readClusterClock(ctx context.Context, client *batchclient.Client) (clock clusterClock, err error) {
-	clusterTime, startTime, err := client.ReadTime(ctx)
-	return clusterClock{clusterTime.UnixMilli(), startTime, time.Now()}, err
+	reading, err := client.ReadMedianClock(ctx)
+	return clusterClock{reading.NodeTime.UnixMilli(), reading.StartTime, reading.EndTime}, err
 }
 
 // timeRange has the bounds of a Unix time in milliseconds.

@@ -153,6 +153,7 @@ func (p *process) run(input func()) {
 	if p.isDead {
 		return
 	}
+	fastPathEntryCount := p.core.GetFastPathEntryCount()
 	input()
 	for p.hasInput = true; p.hasInput && !p.isDead; {
 		p.hasInput = false
@@ -168,6 +169,7 @@ func (p *process) run(input func()) {
 		}
 	}
 	if !p.isDead {
+		p.simulation.FastPathEntryCount += int(p.core.GetFastPathEntryCount() - fastPathEntryCount)
 		p.writeLog()
 		p.scheduleWake()
 	}

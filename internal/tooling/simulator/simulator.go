@@ -54,6 +54,8 @@ type Statistics struct {
 	// ChecksumCount counts the checked totals of the transaction checksum. CorrectedChecksumCount of them differ from
 	// the sum of the headers, and PartialCutCount belong to a state with half of a transaction.
 	ChecksumCount, CorrectedChecksumCount, PartialCutCount int
+	// FastPathEntryCount counts the entries that replicas logged without calling Raft.
+	FastPathEntryCount int
 	// Digest covers the time and order of all events, to show that a seed replays.
 	Digest uint64
 }
@@ -78,6 +80,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.ChecksumCount += other.ChecksumCount
 	s.CorrectedChecksumCount += other.CorrectedChecksumCount
 	s.PartialCutCount += other.PartialCutCount
+	s.FastPathEntryCount += other.FastPathEntryCount
 	s.HoldCount += other.HoldCount
 	s.DamagedCount += other.DamagedCount
 	s.RestoreCount += other.RestoreCount

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -197,14 +198,18 @@ func (r *runner) checkLiveLedger() (Check, error) {
 	}
 	observations := make([]Observation, r.group.size)
 	observe := r.newObserver(observations)
-	requestTime := r.getTime()
-	err = r.runSteps("audit the live ledger", len(keys)+len(transfers), setupConcurrency, func(t *task, index int) {
-		var key string
+	getKey := func(index int) string {
 		if index < len(keys) {
-			key = keys[index]
-		} else {
-			key = r.ledger.GetJournalKey(transfers[index-len(keys)])
+			return keys[index]
 		}
+		return r.ledger.GetJournalKey(transfers[index-len(keys)])
+	}
+	// Reads in slot order share their packets. Each instance starts at other servers.
+	firstSlot, _ := getSlotShare(r.group.index, r.group.size)
+	order := sortBySlot(len(keys)+len(transfers), getKey, firstSlot)
+	requestTime := r.getTime()
+	err = r.runSteps("audit the live ledger", len(order), setupConcurrency, func(t *task, step int) {
+		key := getKey(int(order[step]))
 		t.prepareCommand("GET", key)
 		t.onReply = func(_ *task, reply resp.Reply) {
 			if reply.Kind != resp.KindNull {
@@ -220,4 +225,14 @@ func (r *runner) checkLiveLedger() (Check, error) {
 	check := r.checkObservation(observations[r.group.index], history.Snapshot{RequestTime: requestTime, ResponseTime: r.getTime()})
 	check.IntervalMillis = 0
 	return check, nil
+}
+
+// sortBySlot returns the indexes below keyCount in the order of their keys' slots, which starts at firstSlot and wraps around.
+func sortBySlot(keyCount int, getKey func(index int) string, firstSlot int) []uint32 {
+	indexesBySlot := make([][]uint32, base.SlotCount)
+	for index := range keyCount {
+		slot := base.ComputeSlot([]byte(getKey(index)))
+		indexesBySlot[slot] = append(indexesBySlot[slot], uint32(index))
+	}
+	return slices.Concat(slices.Concat(indexesBySlot[firstSlot:], indexesBySlot[:firstSlot])...)
 }

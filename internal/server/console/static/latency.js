@@ -11,14 +11,14 @@ function createScales(latency, { width, height }) {
   const endTime = Date.parse(latency.time);
   const startTime = Math.min(latency.points[0].unix_second * 1000, endTime - MIN_SPAN_MILLIS);
   const lowest = Math.min(...latency.points.map((point) => point.p50_ms));
-  const highest = Math.max(...latency.points.map((point) => point.p99_ms));
+  const highest = Math.max(...latency.points.map((point) => point.p99_ms), ...latency.pauses.map((pause) => pause.duration_ms));
   const low = TICK_MILLIS.findLast((tick) => tick <= lowest) ?? TICK_MILLIS[0];
-  const high = TICK_MILLIS.find((tick) => tick > Math.max(highest, low));
+  const high = TICK_MILLIS.find((tick) => tick > Math.max(highest, low)) ?? TICK_MILLIS.at(-1);
   const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
   return {
     startTime, endTime, low, high, right, bottom,
     toX: (time) => MARGIN.left + ((right - MARGIN.left) * (Math.min(time, endTime) - startTime)) / (endTime - startTime),
-    toY: (millis) => bottom - ((bottom - MARGIN.top) * Math.log(Math.max(millis, low) / low)) / Math.log(high / low),
+    toY: (millis) => bottom - ((bottom - MARGIN.top) * Math.log(Math.min(Math.max(millis, low), high) / low)) / Math.log(high / low),
   };
 }
 
@@ -53,6 +53,14 @@ function createTooltip(point, { bottom, toX }) {
   return createSVGElement("rect", { id: `second-${point.unix_second}`, ...area }, createSVGElement("title", {}, text));
 }
 
+const describePause = (pause) => `node ${pause.node} was frozen for ${formatMillis(pause.duration_ms)} at ${formatTime(pause.start_unix_ms)}`;
+
+// createPause draws how long the first requests of the pause waited.
+function createPause(pause, { startTime, toX, toY }) {
+  const [left, right] = [pause.start_unix_ms, pause.start_unix_ms + pause.duration_ms].map((time) => toX(Math.max(time, startTime)));
+  return createSVGElement("path", { class: "frozen", d: `M${left},${toY(pause.duration_ms)}H${right}` }, createSVGElement("title", {}, describePause(pause)));
+}
+
 function createMarker(attempt, { startTime, endTime, bottom, toX }) {
   const elements = [];
   const completionTime = attempt.completion_time ? Date.parse(attempt.completion_time) : endTime;
@@ -76,6 +84,8 @@ export function renderLatency(latency, attempts) {
   const missingIDs = latency.nodes.filter((node) => !node.has_answered).map((node) => node.id);
   updateContent("latency-scope", `per second, in UTC, measured on ${latency.sampled_node_count} nodes`,
     missingIDs.length > 0 ? `; no answer from node ${missingIDs.join(", ")}` : "");
+  const [longest] = latency.pauses.toSorted((first, second) => second.duration_ms - first.duration_ms);
+  updateContent("longest-pause", longest ? `Longest wait: ${describePause(longest)}.` : "");
   if (latency.points.length === 0) {
     updateContent("latency", createSVGElement("text", { x: "50%", y: "50%", "text-anchor": "middle" }, "These nodes answered no writes in the last 10 minutes"));
     return;
@@ -87,5 +97,6 @@ export function renderLatency(latency, attempts) {
     createSeries(latency.points, "p50", scales),
     createSeries(latency.points, "p99", scales),
     ...latency.points.map((point) => createTooltip(point, scales)),
+    ...latency.pauses.map((pause) => createPause(pause, scales)),
   );
 }

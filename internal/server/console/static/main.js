@@ -27,6 +27,8 @@ const sources = {
   // refreshSnapshots fetches this source.
   excluded: { path: "v1/snapshots/excluded", elementIDs: [], data: [] },
 };
+// The size of the selected snapshot is read from the repository, so it is fetched once for each selection.
+const size = {};
 const search = document.getElementById("search");
 
 function renderStaleness() {
@@ -68,7 +70,8 @@ function renderPage() {
   if (snapshots) renderSnapshotList(snapshots, sources.excluded.data, selectedID);
   if (sources.attempts.data) {
     renderHistory(attempts, selectedID);
-    renderTimeline(selectedID, attempts.find(isSelected), snapshots?.find(isSelected));
+    renderTimeline(selectedID, attempts.find(isSelected), snapshots?.find(isSelected), size.data);
+    if (snapshots?.some(isSelected)) refreshSize(selectedID);
   }
   if (document.activeElement !== search) search.value = getSelection("search") ?? "";
   renderStaleness();
@@ -87,6 +90,14 @@ async function refreshSource(source) {
   } catch (error) {
     source.error = error.message;
   }
+}
+
+async function refreshSize(id) {
+  const path = `v1/snapshots/size?id=${encodeURIComponent(id)}`;
+  if (size.path === path) return;
+  size.path = path;
+  await refreshSource(size);
+  renderPage();
 }
 
 // The list can hold years of snapshots, so it is fetched only when the other sources show a change.

@@ -58,11 +58,12 @@ function describeAttempt(attempt) {
   return elements;
 }
 
-// Either attempt or snapshot may be undefined.
-export function renderTimeline(id, attempt, snapshot) {
+// Any of attempt, snapshot and size may be undefined.
+export function renderTimeline(id, attempt, snapshot, size) {
   const elements = attempt ? describeAttempt(attempt) : [];
   if (id && !attempt) elements.push(createNote("This id is not among the recent attempts."));
-  if (snapshot) elements.push(createNote(`Cut at ${new Date(snapshot.cut_time).toISOString()}. To rehearse its restore: `,
+  if (snapshot) elements.push(createNote(`Cut at ${new Date(snapshot.cut_time).toISOString()}. `,
+    size?.id === id ? `Stored size: ${formatBytes(size.stored_bytes)}. ` : "", "To rehearse its restore: ",
     createElement("code", {}, `stillpoint restore ${id} --replace --dry-run`)));
   updateContent("attempt-id", id ?? "");
   updateContent("timeline", ...elements);

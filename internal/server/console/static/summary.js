@@ -43,6 +43,18 @@ function createClusterTiles(status) {
   ];
 }
 
+// A primary without a standby has no such tiles.
+function createSiteTiles(site) {
+  if (!site || (site.role === "PRIMARY" && !site.peer_cluster_id)) return [];
+  const pairText = `${site.peer_error ? "cannot reach" : "paired with"} cluster ${site.peer_cluster_id}`;
+  const linkCondition = site.peer_error ? "warning" : "";
+  const roleTile = createTile("role", "Role", site.role, { condition: site.role === "FENCED" ? "down" : linkCondition, detail: site.reason ?? pairText });
+  if (!site.peer_cluster_id) return [roleTile];
+  const progress = site.standby ?? site;
+  return [roleTile, createTile("standby-lag", "Standby lag", progress.applied_cut_id ? formatSeconds(progress.lag_seconds) : "unknown",
+    { condition: progress.state === "FOLLOWING" ? "" : "warning", detail: [progress.state, progress.error].filter(Boolean).join(": ") })];
+}
+
 function createBackupTiles(backup, attempts, now) {
   const newest = attempts.find((attempt) => attempt.id === backup.latest_id);
   const isScheduled = !isOff(backup.interval) && backup.next_time;
@@ -66,5 +78,6 @@ function createBackupTiles(backup, attempts, now) {
 
 export function renderSummary(status, attempts, now) {
   updateContent("cluster", `cluster ${status.cluster_id} · coordinator node ${status.coordinator} · ${status.replication_factor} replicas`);
-  updateContent("summary", ...createClusterTiles(status), ...(status.snapshots ? createBackupTiles(status.snapshots, attempts, now) : []));
+  updateContent("summary", ...createClusterTiles(status), ...createSiteTiles(status.standby),
+    ...(status.snapshots ? createBackupTiles(status.snapshots, attempts, now) : []));
 }

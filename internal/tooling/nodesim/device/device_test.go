@@ -5,7 +5,9 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/netip"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,4 +88,32 @@ func TestFailedStoreRequestMayHaveTakenEffect(t *testing.T) {
 			t.Errorf("the failed writes had the effects %v, expected both", effects)
 		}
 	})
+}
+
+func TestDatagramFaultLosesDuplicatesAndDamages(t *testing.T) {
+	for _, test := range []struct {
+		fault                              LinkFault
+		expectedCount, expectedIntactCount int
+	}{
+		{LinkFault{}, 1, 1},
+		{LinkFault{IsBlocked: true}, 0, 0},
+		{LinkFault{Datagrams: DatagramFault{LostFraction: 1}}, 0, 0},
+		{LinkFault{Datagrams: DatagramFault{DuplicatedFraction: 1, MaxDelay: time.Second}}, 2, 2},
+		{LinkFault{Datagrams: DatagramFault{DamagedFraction: 1}}, 1, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network, from, to := NewNetwork(), netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.2:1")
+			sender, _ := network.NewSockets(from.Addr().String()).ListenDatagrams(from)
+			receiver, _ := network.NewSockets(to.Addr().String()).ListenDatagrams(to)
+			test.fault.Selects = func(Link) bool { return true }
+			network.AddFault(test.fault)
+			_ = sender.Send([]byte("text"), to)
+			time.Sleep(2 * time.Second)
+			_ = receiver.Close()
+			received, _ := io.ReadAll(receiver)
+			if len(received) != 4*test.expectedCount || strings.Count(string(received), "text") != test.expectedIntactCount {
+				t.Errorf("received %q with the fault %+v, expected %d datagrams, of which %d are intact", received, test.fault, test.expectedCount, test.expectedIntactCount)
+			}
+		})
+	}
 }

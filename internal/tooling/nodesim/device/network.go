@@ -29,10 +29,11 @@ type Link struct{ From, To string }
 // LinkFault disturbs the links that Selects accepts.
 type LinkFault struct {
 	Selects func(Link) bool
-	// IsBlocked withholds all data until the fault ends, when TCP would retransmit it.
+	// IsBlocked loses datagrams, and withholds all other data until the fault ends, when TCP would retransmit it.
 	IsBlocked bool
 	// MaxDelay bounds a random delay of each write.
-	MaxDelay time.Duration
+	MaxDelay  time.Duration
+	Datagrams DatagramFault
 }
 
 // Network connects Sockets.
@@ -42,11 +43,16 @@ type Network struct {
 	listeners map[string]*listener
 	faults    map[*LinkFault]struct{}
 	conns     map[*conn]struct{}
+
+	datagramConns map[netip.AddrPort]*datagramConn
+	datagramCount int
 }
 
 // NewNetwork returns a network without faults.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, faults: map[*LinkFault]struct{}{}, conns: map[*conn]struct{}{}}
+	return &Network{
+		listeners: map[string]*listener{}, faults: map[*LinkFault]struct{}{}, conns: map[*conn]struct{}{}, datagramConns: map[netip.AddrPort]*datagramConn{},
+	}
 }
 
 // AddFault applies fault until remove is called.
@@ -108,6 +114,11 @@ func (s *Sockets) Close(noticeDelay time.Duration) {
 	for connection := range s.network.conns {
 		if connection.owner == s {
 			connection.closeLocked(noticeDelay)
+		}
+	}
+	for _, connection := range s.network.datagramConns {
+		if connection.owner == s {
+			connection.closeLocked()
 		}
 	}
 }

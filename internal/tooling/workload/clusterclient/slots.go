@@ -17,6 +17,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 const (
@@ -45,6 +46,7 @@ func (c *Client) dial(ctx context.Context, address string) (socket net.Conn, err
 		socket, err = (&tls.Dialer{Config: c.options.TLS}).DialContext(ctx, "tcp", address)
 	default:
 		socket, err = (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		socket = transport.WrapClientConnection(socket)
 	}
 	if err != nil || c.options.User == "" {
 		return socket, err

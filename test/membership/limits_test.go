@@ -1,0 +1,77 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+var repositoryOutage = fault.Point{Name: "repository.access", Action: fault.ActionFail}
+
+func TestLimitVolumeRollbackThatNoWitnessSaw(t *testing.T) {
+	t.Parallel()
+	for name, isImmediate := range map[string]bool{"crash before the first record": true, "outage of the repository": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startWithOldKeys(t, "faults")
+			if isImmediate {
+				r.rollBackRunningVolume(0, r.rolledBack)
+			} else {
+				r.rollBackRunningVolume(4*time.Second, r.rolledBack, r.holder)
+			}
+			r.startOutdatedMajority()
+			var violation error
+			client := r.NewClient()
+			clustertest.WaitUntil(t, func() error {
+				if isImmediate && countLogLines(r.rolledBack, "the repository shows that the disk was rolled back") > 0 {
+					t.Skip("the writes took so long that a record preceded the crash")
+				}
+				value, err := client.Get(t.Context(), "key:0").Result()
+				if value == "old" {
+					violation = errors.New("key:0 has the value from before an acknowledged write")
+				}
+				return err
+			})
+			testkit.ExpectFailure(t, violation)
+		})
+	}
+}
+
+func TestLimitMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	r.lagging.Kill()
+	time.Sleep(3 * time.Second)
+	r.writeKeys("new")
+	r.KillNodes()
+	r.startOutdatedMajority()
+	waitForLog(t, r.rolledBack, "no node that saw this one stop has answered")
+	time.Sleep(3 * time.Second)
+	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
+}
+
+// The clone's disks and flags equal those of its original after a reboot.
+func TestLimitCloneOfAStoppedClusterTakesItsPlace(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	series, store := getSeries(r.MustCreateSnapshot()), openWitnessStore(getStatus(t, r.Cluster))
+	r.saveVolumes(r.Nodes()...)()
+	r.Must(r.StartNodes())
+	hasTakenSeries := getSeries(r.MustCreateSnapshot()) == series
+	r.KillNodes()
+	r.acceptDisks(r.holder)
+	r.Must(errors.Join(r.holder.Start(), r.holder.WaitUntilListening(clustertest.NewContext(t))))
+	mustRecover(t, r.Cluster)
+	fence, err := store.ReadValue(t.Context(), store.GetFenceName())
+	r.Must(err)
+	var violation error
+	if hasTakenSeries && fence.Version != "" {
+		violation = fmt.Errorf("the clone has continued series %s, and has fenced its original", series)
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -1,6 +1,6 @@
 //go:build external
 
-// Package upgrade tests the rolling upgrade from a build of the previous release.
+// Package upgrade tests the rolling upgrade from builds of earlier releases.
 package upgrade
 
 import (
@@ -26,6 +26,7 @@ type rollingCluster struct {
 	*clustertest.Cluster
 	t                    *testing.T
 	oldBinary, newBinary string
+	oldVersion           base.ClusterVersion
 }
 
 func (c rollingCluster) runNewAdmin(arguments ...string) ([]byte, error) {
@@ -93,7 +94,7 @@ func (c rollingCluster) listSteps() []func() {
 		func() { c.restartZones(c.oldBinary, "zone-1", "zone-3") },
 		func() {
 			c.restartZones(c.newBinary, "zone-1", "zone-2", "zone-3")
-			c.requireVersions(base.MinClusterVersion, base.MaxClusterVersion)
+			c.requireVersions(c.oldVersion, base.MaxClusterVersion)
 			_, err := c.runNewAdmin("upgrade", "finalize")
 			c.Must(err)
 			c.requireVersions(base.MaxClusterVersion, base.MaxClusterVersion)
@@ -119,7 +120,16 @@ func connectClients(t *testing.T, c *clustertest.Cluster) devcluster.Clients {
 
 // A checked snapshot follows each step. The last one is restored into a cluster of another size.
 func TestUpgradeRollsUnderPaymentsAndRollsBackUntilFinalized(t *testing.T) {
-	c := rollingCluster{t: t, oldBinary: clustertest.BuildPreviousRelease(t), newBinary: clustertest.BuildBinary(t)}
+	for _, release := range []clustertest.Release{clustertest.Release021, clustertest.Release030} {
+		t.Run(release.Name, func(t *testing.T) {
+			t.Parallel()
+			checkRollingUpgrade(t, release)
+		})
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, release clustertest.Release) {
+	c := rollingCluster{t: t, oldBinary: clustertest.BuildRelease(t, release), newBinary: clustertest.BuildBinary(t), oldVersion: release.ClusterVersion}
 	c.Cluster = clustertest.Start(t, devcluster.Options{Binary: c.oldBinary, NodeCount: 6, ZoneCount: 3})
 	clients, steps := connectClients(t, c.Cluster), c.listSteps()
 

@@ -6,18 +6,29 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// previousReleaseCommit is release 0.2.1, from which the upgrade rolls.
-const previousReleaseCommit = "d1f43de238824803c9aad349c1c79815c86247e3"
+// Release is an earlier release from which the upgrade rolls.
+type Release struct {
+	Name, Commit   string
+	ClusterVersion base.ClusterVersion
+}
 
-// BuildPreviousRelease returns the path of cmd/stillpoint as the previous release had it. The first
+// The releases from which the upgrade rolls.
+var (
+	Release021 = Release{"0.2.1", "d1f43de238824803c9aad349c1c79815c86247e3", 3}
+	Release030 = Release{"0.3.0", "7d3558d65689896d202e6fcaa2600bda7b0e86fb", 4}
+)
+
+// BuildRelease returns the path of cmd/stillpoint as release had it. The first
 // call on a machine needs git, tar and the repository's history.
-func BuildPreviousRelease(t testing.TB) string {
+func BuildRelease(t testing.TB, release Release) string {
 	t.Helper()
-	path, err := buildCommit(FindModuleRoot(t), previousReleaseCommit, t.TempDir())
+	path, err := buildCommit(FindModuleRoot(t), release.Commit, t.TempDir())
 	if err != nil {
-		t.Fatalf("build commit %s: %v", previousReleaseCommit, err)
+		t.Fatalf("build commit %s: %v", release.Commit, err)
 	}
 	return path
 }

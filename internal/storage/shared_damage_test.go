@@ -82,7 +82,7 @@ func TestKnownIssueDamagedSharedBlockCostsSeveralGroups(t *testing.T) {
 	if count := repairSharedFile(t, engine); count > 1 {
 		violation = fmt.Errorf("%d groups were repaired after the damage of one block, expected 1", count)
 	}
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "groups were repaired")
 }
 
 // Groups 4 to 7 share a file, and each has a quarter of its data blocks. Its last bytes belong to all of them.

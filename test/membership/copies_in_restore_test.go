@@ -92,5 +92,5 @@ func TestKnownIssueCopiesFromBeforeAndAfterARestoreDoNotServe(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "^(LOADING|CLUSTERDOWN|TRYAGAIN|MOVED)|connection refused")
 }

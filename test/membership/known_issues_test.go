@@ -37,7 +37,7 @@ func TestKnownIssueVolumeRollbackThatNoWitnessSaw(t *testing.T) {
 				}
 				return err
 			})
-			testkit.ExpectFailure(t, violation)
+			testkit.ExpectFailure(t, violation, "the value from before an acknowledged write")
 		})
 	}
 }
@@ -52,7 +52,7 @@ func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
 	r.startOutdatedMajority()
 	waitForLog(t, r.rolledBack, "no node that saw this one stop has answered")
 	time.Sleep(3 * time.Second)
-	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
+	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err(), "^(LOADING|CLUSTERDOWN|TRYAGAIN)")
 }
 
 // The clone's disks and flags equal those of its original after a reboot.
@@ -73,5 +73,5 @@ func TestKnownIssueCloneOfAStoppedClusterTakesItsPlace(t *testing.T) {
 	if hasTakenSeries && fence.Version != "" {
 		violation = fmt.Errorf("the clone has continued series %s, and has fenced its original", series)
 	}
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "the clone has continued series")
 }

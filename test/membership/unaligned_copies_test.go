@@ -121,7 +121,7 @@ func TestLimitCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
 		}
 	}
 	waitForReport(t, u.Cluster)
-	testkit.ExpectFailure(t, u.NewClient().Exists(t.Context(), u.keys[1]).Err())
+	testkit.ExpectFailure(t, u.NewClient().Exists(t.Context(), u.keys[1]).Err(), "^(LOADING|CLUSTERDOWN|TRYAGAIN)")
 }
 
 // These look like a power loss, so only the checksum shows them.

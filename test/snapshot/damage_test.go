@@ -39,7 +39,7 @@ func TestLimitSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
 	c, packPath := startClusterWithLargePiece(t, 50)
 	c.flipByte(packPath)
 	_, err := c.VerifySnapshot(t.Context(), c.MustCreateSnapshot().ID)
-	testkit.ExpectFailure(t, err)
+	testkit.ExpectFailure(t, err, "corrupt")
 }
 
 func TestDamageThatARestoreFindsUnlistsTheSnapshot(t *testing.T) {

@@ -502,7 +502,7 @@ func TestLimitRedoAddsACreditToAKeyThatHadJustExpired(t *testing.T) {
 			violation = errors.New("the redone credit expires with the former value")
 		}
 	})
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "redone credit expires")
 }
 
 func TestLimitGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T) {
@@ -516,7 +516,7 @@ func TestLimitGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T) {
 			violation = errors.New("the replay of the lost deposit is declined")
 		}
 	})
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "replay of the lost deposit is declined")
 }
 
 // The first recovery ignores the repository, and loses the transaction as a whole. The second loads shard 1 from a cut that has it.

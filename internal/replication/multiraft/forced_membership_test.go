@@ -91,5 +91,5 @@ func TestLimitRecoveryKeepsTheUncommittedEntriesOfARestartedLeader(t *testing.T)
 	if recoverWithUncommittedEntry(t, 0, 1, 0, true) != 1 {
 		violation = errors.New("the re-formed group has applied an entry that its later leader may have replaced")
 	}
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "has applied an entry")
 }

@@ -138,5 +138,5 @@ func TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum(t *testing.T) {
 	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
 	changeKeys(t, services[0], 2, 0, 5)
 	request := Request{Group: testGroup, From: 1, LocalIndex: 1, IsNeededForQuorum: true, CanUse: func(storage.Applied) bool { return true }}
-	testkit.ExpectFailure(t, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }))
+	testkit.ExpectFailure(t, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }), "cannot be used yet")
 }

@@ -229,7 +229,7 @@ func TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded(t *testi
 		if rate := c.offerLoad(normalRate, 4*time.Second); len(c.retries) > 10 {
 			violation = fmt.Errorf("34 s after a burst, resends are due in %d ticks, and %.1f of %d a tick commit", len(c.retries), rate, normalRate)
 		}
-		testkit.ExpectFailure(t, violation)
+		testkit.ExpectFailure(t, violation, "after a burst, resends are due")
 	})
 }
 
@@ -251,7 +251,7 @@ func TestKnownIssueBacklogKeepsQueuesTooLongForABarrier(t *testing.T) {
 		if lateCount > 10 {
 			violation = fmt.Errorf("in %d of 20 attempts, a node had a queue of over 30 ms, expected at most 10", lateCount)
 		}
-		testkit.ExpectFailure(t, violation)
+		testkit.ExpectFailure(t, violation, "a queue of over 30 ms")
 	})
 }
 

@@ -53,5 +53,5 @@ func TestKnownIssueRepeatedPausesOfANodeDelayTransactionsAfterItResumes(t *testi
 			}
 		})
 	}
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, violation, "committed count")
 }

@@ -81,7 +81,7 @@ func TestEncryptionSurvivesFailoverAndRotation(t *testing.T) {
 	// A new cluster that was not told to encrypt cannot add plaintext to the repository.
 	plaintext := clustertest.Start(t, devcluster.Options{NodeCount: 1, Repository: audit.repository})
 	writeKeys(t, plaintext, change)
-	_, err = plaintext.RunAdmin(ctx, "snapshot", "create", "--max-attempts", "1")
+	_, err = plaintext.RunAdmin(ctx, "snapshot", "create")
 	expectCommandError(t, err, "repository is encrypted")
 	plaintext.Kill()
 

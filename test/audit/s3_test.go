@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/s3test"
@@ -100,7 +101,10 @@ func TestSnapshotsWorkInObjectLockedBucket(t *testing.T) {
 	mustSucceed(t, err)
 	// The cluster tests its permissions with probes, which it deletes.
 	isProbe := func(key *string) bool { return strings.HasPrefix(*key, "probes/") }
-	versions.Versions = slices.DeleteFunc(versions.Versions, func(version types.ObjectVersion) bool { return isProbe(version.Key) })
+	// It also overwrites its registers every few seconds.
+	versions.Versions = slices.DeleteFunc(versions.Versions, func(version types.ObjectVersion) bool {
+		return isProbe(version.Key) || !*version.IsLatest && strings.HasPrefix(*version.Key, witness.Prefix) && strings.Contains(*version.Key, "/registers/")
+	})
 	versions.DeleteMarkers = slices.DeleteFunc(versions.DeleteMarkers, func(marker types.DeleteMarkerEntry) bool { return isProbe(marker.Key) })
 	names := map[string]bool{}
 	for _, version := range versions.Versions {

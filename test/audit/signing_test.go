@@ -137,7 +137,7 @@ func TestCoordinatorWithoutSigningKeyPublishesNothing(t *testing.T) {
 	node.Command = node.Command[:slices.Index(node.Command, "--signing-key-file")]
 	cluster.Must(node.Restart())
 	cluster.MustBecomeHealthy()
-	_, err := cluster.RunAdmin(clustertest.NewContext(t), "snapshot", "create", "--max-attempts", "1")
+	_, err := cluster.RunAdmin(clustertest.NewContext(t), "snapshot", "create")
 	expectCommandError(t, err, "signing")
 	if ids := (auditor{t: t, repository: cluster.Repository}).listIDs(); !slices.Equal(ids, []string{signed.ID}) {
 		t.Errorf("listed ids = %v, expected only %s", ids, signed.ID)

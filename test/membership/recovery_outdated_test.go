@@ -176,7 +176,7 @@ func TestRecoveryDoesNotTurnSigningOff(t *testing.T) {
 	c.MustCreateSnapshot()
 	killNodes(c, 1, 2)
 	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
-	_, err := c.RunAdmin(t.Context(), "snapshot", "create", "--max-attempts", "2")
+	_, err := c.RunAdmin(t.Context(), "snapshot", "create")
 	requireFailure(t, err, 1, "signing")
 }
 

@@ -150,7 +150,7 @@ func TestPeriodicRecordsExposeOldVolumesOfAHealthyCluster(t *testing.T) {
 	r.writeKeys("new")
 	// The records that the pause may have caused are dropped, so that only periodic ones count.
 	time.Sleep(3 * time.Second)
-	r.Must(os.RemoveAll(filepath.Join(r.Repository, "witness", getStatus(t, r.Cluster).ClusterID, "registers", "nodes")))
+	r.Must(os.Rename(filepath.Join(r.Repository, "witness", getStatus(t, r.Cluster).ClusterID, "registers", "nodes"), filepath.Join(t.TempDir(), "dropped")))
 	for _, node := range r.Nodes() {
 		r.SetFaultPlan(node, fault.Plan{ClockOffset: 4 * time.Minute})
 	}

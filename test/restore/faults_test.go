@@ -66,7 +66,7 @@ func TestRestoreResumesAfterAMemberRestarts(t *testing.T) {
 	t.Parallel()
 	for _, point := range []fault.Point{{Name: "restore.member.install", SkipCount: 4}, {Name: "restore.member.fence", SkipCount: 1}} {
 		t.Run(point.Name, func(t *testing.T) {
-			cluster, snapshotID := startWithSnapshot(t, 3)
+			cluster, snapshotID := startWithoutCheckpoints(t, 3)
 			cluster.watchForMixedContents()
 			// Only a leader fences, so a slow mark from the snapshot's attempts must end first.
 			member := cluster.listOtherNodes(cluster.FindCoordinator())[0]

@@ -49,10 +49,22 @@ func startCluster(t *testing.T, nodeCount, shardCount int) testCluster {
 func startWithSnapshot(t *testing.T, nodeCount int) (cluster testCluster, snapshotID string) {
 	t.Parallel()
 	cluster = startCluster(t, nodeCount, 10)
-	cluster.writeKeys(snapshotValue)
-	snapshotID = cluster.MustCreateSnapshot().ID
-	cluster.writeKeys(liveValue)
-	return cluster, snapshotID
+	return cluster, cluster.createOutdatedSnapshot()
+}
+
+// startWithoutCheckpoints is startWithSnapshot for a test that needs each shard to be staged from the repository or a peer.
+func startWithoutCheckpoints(t *testing.T, nodeCount int) (cluster testCluster, snapshotID string) {
+	t.Parallel()
+	cluster = startCluster(t, nodeCount, 10)
+	cluster.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "0")
+	return cluster, cluster.createOutdatedSnapshot()
+}
+
+func (c testCluster) createOutdatedSnapshot() (snapshotID string) {
+	c.writeKeys(snapshotValue)
+	snapshotID = c.MustCreateSnapshot().ID
+	c.writeKeys(liveValue)
+	return snapshotID
 }
 
 func formatKey(index int) string { return fmt.Sprintf("key:%d", index) }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestRestoreContinuesWithoutALostStagingNode(t *testing.T) {
-	cluster, snapshotID := startWithSnapshot(t, 4)
+	cluster, snapshotID := startWithoutCheckpoints(t, 4)
 	cluster.watchForMixedContents()
 	coordinator := cluster.FindCoordinator()
 	lost := cluster.listOtherNodes(coordinator)[0]
@@ -57,7 +57,7 @@ func TestStagingOfAnOmittedNodeOverwritesNoLiveReplica(t *testing.T) {
 }
 
 func TestRestoreFailsCleanlyWhenLostStagingNodesWereAMajority(t *testing.T) {
-	cluster, snapshotID := startWithSnapshot(t, 5)
+	cluster, snapshotID := startWithoutCheckpoints(t, 5)
 	cluster.watchForMixedContents()
 	coordinator, shards := cluster.FindCoordinator(), cluster.MustListShards()
 	shard := shards[slices.IndexFunc(shards, func(shard devcluster.Shard) bool { return !slices.Contains(shard.Replicas, coordinator.ID()) })]

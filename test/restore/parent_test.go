@@ -41,9 +41,12 @@ func (c testCluster) expectSameSnapshot(source testCluster, expectedID string) s
 func TestCutsAfterRestoresInPlaceInheritTheDataOfDeletedSnapshots(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, 10)
+	// After a recovery point during the load, merges would upload the rest again, and count as uploads of the restores.
+	cluster.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
 	cluster.writeKeys(snapshotValue)
 	cluster.writeLargeValues(8)
 	firstID := cluster.MustCreateSnapshot().ID
+	cluster.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "5s")
 	basePath, initialBytes := cluster.findLargestPack(firstID), cluster.countUploadedBytes()
 	ids := []string{firstID}
 	for range 2 {

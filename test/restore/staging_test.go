@@ -21,7 +21,7 @@ func (c testCluster) sumReadBytes() (byteCount int64) {
 }
 
 func TestRestoreReadsEachRecordOnce(t *testing.T) {
-	cluster, snapshotID := startWithSnapshot(t, 4)
+	cluster, snapshotID := startWithoutCheckpoints(t, 4)
 	copyBytes := cluster.mustRestore(snapshotID, "--replace").StagedBytes / 3
 	if readBytes := cluster.sumReadBytes(); readBytes < copyBytes || readBytes > copyBytes*5/4 {
 		t.Fatalf("the nodes read %d bytes, expected about the %d of one copy", readBytes, copyBytes)
@@ -41,7 +41,7 @@ func TestFailedReadIsRetried(t *testing.T) {
 }
 
 func TestRepeatedRestoreKeepsWhatWasStagedBeforeANodeWasLost(t *testing.T) {
-	cluster, snapshotID := startWithSnapshot(t, 4)
+	cluster, snapshotID := startWithoutCheckpoints(t, 4)
 	member := cluster.listOtherNodes(cluster.FindCoordinator())[0]
 	// The node has 7 or 8 shards, so the others get all or nearly all of theirs.
 	waitUntilBlocked := cluster.blockAt(member, fault.Point{Name: "restore.member.install", SkipCount: 6})

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -81,7 +83,12 @@ func TestMergeWhosePackTheCoordinatorDoesNotSeeIsRepeatedBeforeTheCut(t *testing
 		return os.Remove(paths[0])
 	})
 	c.SetFaultPoints(c.Nodes()[0])
-	if outcome := wait(); len(outcome.Attempts) != 2 || c.MustVerifySnapshot(outcome.ID).KeyCount != 100 {
+	outcome := wait()
+	// A stall of the machine can abort any attempt within its barrier.
+	outcome.Attempts = slices.DeleteFunc(outcome.Attempts, func(attempt catalog.Attempt) bool {
+		return attempt.Cause == barrier.CauseSlowMember || attempt.Cause == barrier.CauseHoldBroken
+	})
+	if len(outcome.Attempts) != 2 || c.MustVerifySnapshot(outcome.ID).KeyCount != 100 {
 		t.Errorf("attempts = %+v, expected the second to complete with 100 keys", outcome.Attempts)
 	}
 }

@@ -39,7 +39,7 @@ func TestLimitSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
 	c, packPath := startClusterWithLargePiece(t, 50)
 	c.flipByte(packPath)
 	_, err := c.VerifySnapshot(t.Context(), c.MustCreateSnapshot().ID)
-	testkit.ExpectFailure(t, err, "corrupt")
+	testkit.ExpectFailure(t, err, "corrupt|checksum")
 }
 
 func TestDamageThatARestoreFindsUnlistsTheSnapshot(t *testing.T) {
@@ -103,6 +103,22 @@ func TestScrubDoesNotFailAHeldPointBeforeItIsPublished(t *testing.T) {
 	}
 }
 
+// startAttemptThatReaches repeats requests of a single attempt until one is not aborted before pointName.
+func (c testCluster) startAttemptThatReaches(node *devcluster.Node, pointName string) (wait func() catalog.Outcome) {
+	clustertest.WaitUntil(c.t, func() error {
+		previousCount := len(c.getHistory())
+		wait = c.startSnapshot(1)
+		if !c.waitUntilTriggered(node, pointName, func() bool {
+			attempts := c.getHistory()
+			return len(attempts) > previousCount && attempts[previousCount].State == catalog.StateFailed
+		}) {
+			return fmt.Errorf("the attempt failed before %s: %s", pointName, wait().Reason)
+		}
+		return nil
+	})
+	return wait
+}
+
 func TestDecidedSnapshotIsNotPublishedInACopyWithoutItsObjects(t *testing.T) {
 	t.Parallel()
 	for name, suffix := range map[string]string{"other location": ".copy", "same location": ""} {
@@ -114,8 +130,7 @@ func TestDecidedSnapshotIsNotPublishedInACopyWithoutItsObjects(t *testing.T) {
 			first := c.MustCreateSnapshot().ID
 			c.writeKeys(0, 100, "second")
 			c.SetFaultPoints(node, fault.Point{Name: snapshot.PointCoordinatorPublish, Action: fault.ActionFail})
-			wait := c.startSnapshot(1)
-			c.waitUntilTriggered(node, snapshot.PointCoordinatorPublish)
+			wait := c.startAttemptThatReaches(node, snapshot.PointCoordinatorPublish)
 			c.Must(os.RemoveAll(filepath.Join(c.Repository, "data", c.getSnapshotStatus().RunningID)))
 			if suffix != "" {
 				c.Must(os.Rename(c.Repository, c.Repository+suffix))

@@ -3,9 +3,11 @@ package snapshot_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -46,7 +48,7 @@ func TestNewCoordinatorReclaimsLateObjectsAndTemporaryFiles(t *testing.T) {
 	c.writeKeys(0, 100, "value")
 	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionFail, TriggerLimit: 1})
 	outcome := c.startSnapshot(0)()
-	failedID := outcome.Attempts[0].ID
+	failedID := outcome.Attempts[slices.IndexFunc(outcome.Attempts, func(attempt catalog.Attempt) bool { return attempt.Phase == barrier.PhaseExport })].ID
 	for _, name := range []string{
 		"data/" + failedID + "/n1-0", "data/" + failedID + "/n1-1.ABCDEFGH.tmp",
 		"snapshots/" + outcome.ID + ".manifest.ABCDEFGH.tmp", "deletions/" + outcome.ID + ".deleted.ABCDEFGH.tmp",

@@ -104,7 +104,7 @@ func TestSnapshotDoesNotBuildOnLostFiles(t *testing.T) {
 		func() string { return c.Repository },
 	} {
 		path := findPath()
-		c.Must(os.RemoveAll(path))
+		c.Must(os.Rename(path, filepath.Join(t.TempDir(), "lost"))) // os.RemoveAll fails if a node writes meanwhile.
 		c.writeKeys(1000+index, 1, "value")
 		if path == c.Repository {
 			// An unmounted repository looks the same, so only the operator can accept an empty one.

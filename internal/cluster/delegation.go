@@ -31,6 +31,11 @@ func (m *Member) SetCopyHandler(handleCopy func(isFinal bool) error) {
 // ReportStop calls [health.Reporter.ReportStop].
 func (m *Member) ReportStop() { m.reporter.ReportStop() }
 
+// SetCopyMarkerSource calls [health.Reporter.SetCopyMarkerSource].
+func (m *Member) SetCopyMarkerSource(isCopyMarked func() bool) {
+	m.reporter.SetCopyMarkerSource(isCopyMarked)
+}
+
 // SetLoadSource calls [health.Reporter.SetLoadSource].
 func (m *Member) SetLoadSource(source health.LoadSource) {
 	m.reporter.SetLoadSource(source)

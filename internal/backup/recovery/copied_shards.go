@@ -1,12 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -19,7 +20,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/shard/txn"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -29,7 +29,7 @@ import (
 const (
 	// markerCallTimeout bounds the delay that a silent node adds to the start of a copy.
 	markerCallTimeout = time.Second
-	// scheduleCallTimeout covers the wait for txn.AbandonmentTimeout, and the calls of other nodes before this one.
+	// scheduleCallTimeout covers the calls of other nodes before this one.
 	scheduleCallTimeout = 30 * time.Second
 	// replayTimeout bounds the wait for the local replicas to apply their logs, which a damaged one never does.
 	replayTimeout      = 5 * time.Second
@@ -76,6 +76,13 @@ func (states markerStates) classifyShard(current *topology.Topology, shard base.
 	return isCopied, silentNode
 }
 
+// mayHaveServed reports whether one of shards has a replica on a running node that has no marker, as after a rebuild or a move.
+func (states markerStates) mayHaveServed(current *topology.Topology, shards []base.ShardID) bool {
+	return slices.ContainsFunc(shards, func(shard base.ShardID) bool {
+		return slices.ContainsFunc(listReplicaNodes(current, shard), func(node base.NodeID) bool { return states[node].LastNodeID == 0 && current.IsUp(node) })
+	})
+}
+
 func listReplicaNodes(current *topology.Topology, shard base.ShardID) (nodes []base.NodeID) {
 	for _, replica := range slices.Concat(current.GetShard(shard).Replicas, current.GetShard(shard).Departing) {
 		nodes = append(nodes, replica.Node())
@@ -117,25 +124,39 @@ func (s *Service) readEvidenceMillis() (timeMillis int64) {
 
 // collectMarkerStates asks the nodes of shards.
 func (s *Service) collectMarkerStates(ctx context.Context, current *topology.Topology, shards []base.ShardID) markerStates {
-	ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
-	defer cancel()
 	var nodes []base.NodeID
 	for _, shard := range shards {
 		nodes = append(nodes, listReplicaNodes(current, shard)...)
 	}
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
+	return queryMarkerStates(current, s.Member.GetID(), slices.Compact(slices.Sorted(slices.Values(nodes))), func(relay, node base.NodeID) (markerState, error) {
+		ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
+		defer cancel()
+		if relay != 0 {
+			return system.CallThrough(ctx, s.Transport, relay, node, markerMethod, struct{}{})
+		}
+		return markerMethod.Call(ctx, s.Transport, node, struct{}{})
+	})
+}
+
+// queryMarkerStates calls each of nodes directly, with the relay 0. It repeats a failed call through a random node that has
+// answered, because a node behind a dead link stays up, and no redo starts without its state.
+func queryMarkerStates(current *topology.Topology, self base.NodeID, nodes []base.NodeID, call func(relay, node base.NodeID) (markerState, error)) markerStates {
 	states := markerStates{}
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
-		calls.Go(func() {
-			if state, err := markerMethod.Call(ctx, s.Transport, node, struct{}{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				states[node] = state
+	addStates := func(relay base.NodeID, nodes []base.NodeID) (silentNodes []base.NodeID) {
+		results, errs := syncutil.CallConcurrently(nodes, func(node base.NodeID) (markerState, error) { return call(relay, node) })
+		for index, node := range nodes {
+			if errs[index] == nil {
+				states[node] = results[index]
+			} else if current.IsUp(node) {
+				silentNodes = append(silentNodes, node)
 			}
-		})
+		}
+		return silentNodes
 	}
-	calls.Wait()
+	silentNodes := addStates(0, nodes)
+	if relays := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(node base.NodeID) bool { return node == self }); len(silentNodes) > 0 && len(relays) > 0 {
+		addStates(relays[rand.IntN(len(relays))], silentNodes)
+	}
 	return states
 }
 
@@ -187,6 +208,7 @@ func (s *Service) clearCopyMarker(ctx context.Context) error {
 	if err := s.Member.SaveTopology(); err != nil {
 		return err
 	}
+	defer s.Member.NotifyWatchers() // The node's next report lists the shards that it leads.
 	return s.CopyMarker.clear()
 }
 
@@ -210,17 +232,19 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 		return current.Version, coordinator.Confirm()
 	}
 	states, hasOriginal := s.collectMarkerStates(ctx, current, unlisted), false
+	var silenceErr error
 	for _, shard := range unlisted {
-		isCopied, silentNode := states.classifyShard(current, shard)
-		if silentNode != 0 {
-			return 0, fmt.Errorf("node %d of shard %d has not said whether its disk is a copy", silentNode, shard)
-		}
-		if isCopied {
+		if isCopied, silentNode := states.classifyShard(current, shard); silentNode != 0 {
+			silenceErr = fmt.Errorf("node %d of shard %d has not said whether its disk is a copy", silentNode, shard)
+		} else if isCopied {
 			copied = append(copied, shard)
 		}
 	}
+	if silenceErr != nil {
+		s.delayRedo() // The caller repeats its request, which may add shards.
+	}
 	if len(copied) == 0 {
-		return current.Version, coordinator.Confirm()
+		return current.Version, cmp.Or(silenceErr, coordinator.Confirm())
 	}
 	startMillis := int64(math.MaxInt64)
 	for state := range maps.Values(states) {
@@ -228,14 +252,12 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 			startMillis = min(startMillis, state.EvidenceMillis)
 		}
 	}
-	if hasOriginal && len(copied) < len(unlisted) {
-		// The other shards may still run attempts that these have granted before they stopped.
-		if err := syncutil.Sleep(ctx, txn.AbandonmentTimeout); err != nil {
-			return 0, err
-		}
-	}
 	if err := s.Restores.RemoveUnknownFences(coordinator); err != nil {
 		return 0, err
+	}
+	// The redo is scheduled at once, because a replica that is rebuilt on a node without a marker would serve until then.
+	if hasOtherRunningShards := hasOriginal && len(copied) < len(unlisted); hasOtherRunningShards || states.mayHaveServed(coordinator.GetTopology(), copied) {
+		s.delayRedo()
 	}
 	if err := s.scheduleRedo(coordinator, current, report, copied, startMillis); err != nil {
 		return 0, err
@@ -244,7 +266,7 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 	if !scheduled.IsRedoPending(scheduled.GetGroupID(copied[0])) {
 		return 0, fmt.Errorf("topology version %d lacks the redo of shard %d, and may be that of a later copy", scheduled.Version, copied[0])
 	}
-	return scheduled.Version, nil
+	return scheduled.Version, silenceErr
 }
 
 // scheduleRedo adds shards of current to the pending redo.

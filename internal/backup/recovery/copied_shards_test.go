@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -84,5 +85,36 @@ func TestOnlyAShardWithoutARunningOriginalIsCopied(t *testing.T) {
 		if isCopied, silentID := test.states.classifyShard(editor.Topology, 1); isCopied != test.isCopyExpected || silentID != test.expectedSilentID {
 			t.Errorf("classifyShard of %v = %t, %d, expected %t, %d", test.states, isCopied, silentID, test.isCopyExpected, test.expectedSilentID)
 		}
+	}
+}
+
+func TestCopiedShardMayHaveServedOnARunningNodeWithoutAMarker(t *testing.T) {
+	editor := topology.New("test", 3, "")
+	for id := range base.NodeID(4) {
+		editor.Nodes = append(editor.Nodes, &topology.Node{ID: id + 1, IsDown: id == 2})
+	}
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3}, {1, 2, 4}}})
+	states := markerStates{1: {LastNodeID: 3}, 2: {LastNodeID: 3}}
+	if states.mayHaveServed(editor.Topology, []base.ShardID{1}) {
+		t.Error("shard 1 has only copies and a node that is down, so it has been silent")
+	}
+	if !states.mayHaveServed(editor.Topology, []base.ShardID{1, 2}) {
+		t.Error("node 4 has no marker, and may have led shard 2")
+	}
+}
+
+func TestMarkerStateOfANodeBehindADeadLinkIsReadThroughARelay(t *testing.T) {
+	editor := topology.New("test", 3, "")
+	for id := range base.NodeID(3) {
+		editor.Nodes = append(editor.Nodes, &topology.Node{ID: id + 1})
+	}
+	states := queryMarkerStates(editor.Topology, 1, []base.NodeID{1, 2, 3}, func(relay, node base.NodeID) (markerState, error) {
+		if node == 3 && relay != 2 {
+			return markerState{}, context.DeadlineExceeded
+		}
+		return markerState{LastNodeID: 3}, nil
+	})
+	if len(states) != 3 {
+		t.Errorf("states = %v, expected those of all 3 nodes", states)
 	}
 }

@@ -130,6 +130,9 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 		}
 	}
 	run := redoRun{suspectSearch: &s.search, PendingRedo: pending, leaders: leaders, hasAllEvidence: report.UnlistedUntil.IsZero(), freeBytes: int(s.MemoryBytes / 4)}
+	if isDue, err := s.awaitRedoDelay(ctx, &run); !isDue {
+		return err
+	}
 	run.listed, run.isLate = report.Transactions, isLateRedo(pending)
 	if run.watermarks, err = loadWatermarks(coordinator); err != nil {
 		return err

@@ -88,6 +88,8 @@ type Service struct {
 	isCheckRequested atomic.Bool
 	checkRequests    syncutil.Notifier
 	roundFailure     atomic.Pointer[roundFailure]
+	// needsRedoDelay is set by delayRedo.
+	needsRedoDelay atomic.Bool
 }
 
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -96,6 +98,7 @@ func Register(config Config) *Service {
 	s.Keys = s.Snapshots.AddDamageReporter(s.Keys)
 	s.search, s.getEvidenceMillis = suspectSearch{s}, sync.OnceValue(s.readEvidenceMillis)
 	system.HandleFromMember(s.Transport, markerMethod, s.handleMarkerRequest)
+	system.ServeRelay(s.Transport, markerMethod)
 	system.HandleFromMember(s.Transport, scheduleMethod, s.handleScheduleRequest)
 	system.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
 	system.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
@@ -439,6 +442,7 @@ func (r Report) listSources() (ids []string) {
 }
 
 func (s *Service) runCoordinator(ctx context.Context, coordinator *cluster.Coordinator) {
+	s.delayInheritedRedo(coordinator)
 	for ctx.Err() == nil {
 		changed := s.changes.Changes()
 		stepContext, cancel := context.WithCancel(ctx)

@@ -113,6 +113,8 @@ type Reporter struct {
 	loads       loadSampler
 	scheduler   schedulerSampler
 	isStopping  atomic.Bool
+	// isCopyMarked is the argument of SetCopyMarkerSource.
+	isCopyMarked func() bool
 	// received holds the reports of this node's last term as coordinator.
 	received *receivedReports
 }
@@ -127,6 +129,19 @@ func NewReporter(prober *Prober, register func(context.Context) error, ensureLea
 func (r *Reporter) ReportStop() {
 	r.isStopping.Store(true)
 	r.NotifyWatchers()
+}
+
+// SetCopyMarkerSource sets the function that reports whether this node has a recovery.CopyMarker. Call it before SendReports.
+func (r *Reporter) SetCopyMarkerSource(isCopyMarked func() bool) { r.isCopyMarked = isCopyMarked }
+
+// listServedGroups is ListGroupReports, without the shards while this node has a copy marker. They do not serve then,
+// and must not move: a new replica on a node without a marker would serve before the redo is scheduled.
+func (r *Reporter) listServedGroups(current *topology.Topology, replicas []multiraft.ReplicaStatus) []GroupReport {
+	reports := ListGroupReports(current, replicas)
+	if r.isCopyMarked != nil && r.isCopyMarked() {
+		return slices.DeleteFunc(reports, func(report GroupReport) bool { return report.Group != base.SystemGroup })
+	}
+	return reports
 }
 
 // reportKey holds the facts whose change means that the coordinator may lack this node's report.
@@ -160,7 +175,7 @@ func (r *Reporter) SendReports() {
 		replicas := r.Host.ListReplicas()
 		report := nodeReport{
 			Node: self.ID, Incarnation: r.Incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
-			Groups: ListGroupReports(current, replicas), Health: r.MeasureHealth(),
+			Groups: r.listServedGroups(current, replicas), Health: r.MeasureHealth(),
 		}
 		report.Health.UnsavedShards = listUnsavedShards(current, replicas)
 		r.loads.sampleCounters(replicas, time.Now())

@@ -67,6 +67,8 @@ var actions = []action{
 	{"roll-back-disk", kindIncident, rollBackDisk},
 	{"roll-back-pair", kindIncident, rollBackPair},
 	{"roll-back-all", kindIncident, rollBackAll},
+	{"copy-majority", kindIncident, copyMajority},
+	{"copy-all-and-join", kindIncident, copyAllAndJoin},
 	{"move-servers", kindIncident, moveServers},
 	{"clone", kindIncident, startClones},
 	{"fork", kindIncident, forkCluster},

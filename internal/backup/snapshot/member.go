@@ -89,6 +89,9 @@ func (m *member) ListGroups() (groups []base.GroupID, err error) {
 	if m.node.GetAttempt().Checksum == barrier.ChecksumOnly {
 		return m.config.Host.ListStableGroups(), nil
 	}
+	if !m.node.GetAttempt().IsRecoveryPoint { // Recovery points yield to writers.
+		m.config.Pacer.GetAdmission().DrainNetwork()
+	}
 	// An attempt can have started before the recovery.
 	return slices.DeleteFunc(m.config.Host.ListStableGroups(), m.config.IsRedoPending), nil
 }

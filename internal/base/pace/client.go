@@ -12,7 +12,9 @@ const (
 	lightShareFactor = 4
 	usageInterval    = 200 * time.Millisecond
 	// A window admits one write of any size from an idle client for each costPerIdleClient of its lowest limit.
-	costPerIdleClient = 2 * TransferCost
+	costPerIdleClient = TransferCost
+	// A barrier exempts writes from minHeavyCost on only up to half of the limit, which is what the longest hold could finish.
+	minHeavyCost = 8 * TransferCost
 )
 
 // user has the clients that are authenticated under one name.
@@ -26,6 +28,8 @@ type Client struct {
 	user       *user
 	// cost is that of its writes that are in progress or waiting. The client is active while it is not 0.
 	cost int
+	// isPipelined means that the last write that had to wait was not the only one of the client.
+	isPipelined bool
 	// creditCost is reserved in creditWindow for the rest of the batch whose first write has waited.
 	creditWindow *window
 	creditCost   int
@@ -101,6 +105,7 @@ func (c *Client) isLight(now time.Duration) bool {
 // must also write clearly less than the mean, because a closed loop's backlog gathers on some of its connections.
 func (c *Client) recordAdmission(now time.Duration, cost int) {
 	a := c.controller
+	a.contention.recordOutcomes(1, 0)
 	c.usage.cost, a.admittedCost = c.usage.cost+cost, a.admittedCost+cost
 	if now-c.usage.startTime < usageInterval {
 		return
@@ -119,11 +124,20 @@ func (c *Client) countShares() int { return c.controller.activeUserCount * c.use
 func (c *Client) getShare(now time.Duration, w *window) int {
 	limit, shareCount := w.getLimit(now), c.countShares()
 	// Many light clients must not raise the cost in progress without bound.
-	if c.isLight(now) && w.cost < max(2*limit, w.round.initialCost) {
-		recentCost := max(limit, w.cost, int(w.meanRate*w.lastDelay.Seconds()))
+	if c.isLight(now) && w.cost < max(2*c.getLightLimit(now, limit), w.round.initialCost) {
+		recentCost := max(c.getLightLimit(now, limit), w.cost, int(w.meanRate*w.lastDelay.Seconds()))
 		return max(limit/shareCount, recentCost/max(shareCount/lightShareFactor, 3))
 	}
 	return limit / shareCount
+}
+
+// getLightLimit returns the limit that the shares of light clients divide. A flood takes processor time even
+// if it is refused, so the node is slow at any limit, and they need as much in progress as without it.
+func (c *Client) getLightLimit(now time.Duration, limit int) int {
+	if c.controller.isNetworkLimited(now) {
+		return limit
+	}
+	return max(limit, minBurstLimit)
 }
 
 // hasRoom reports whether w admits a write without a wait. c.cost includes its cost already.
@@ -132,9 +146,9 @@ func (c *Client) hasRoom(now time.Duration, w *window, cost int) bool {
 	switch {
 	case w.cost < limit && w.waiters.Len() == 0:
 	case c.creditWindow == w && c.creditCost > 0:
-	case c.cost <= c.getShare(now, w):
+	case c.cost <= c.getShare(now, w) && (c.cost == cost || c.isLight(now) || !w.isBlocked(now, cost)):
 	case c.cost == cost && w.writeCount*costPerIdleClient < min(limit, int(a.getBounds(now, w).minLimit)):
-	case a.isBarrierBacklog(now) && now >= a.delayEndTime: // A barrier alone must cause no refusal.
+	case a.isExemptForBarrier(now) && (cost < minHeavyCost || w.cost+cost <= limit*3/2):
 	default:
 		return false
 	}
@@ -163,6 +177,9 @@ func (c *Client) TryAdmit(permit *Permit, write *Write) bool {
 	now := a.getTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if c.isDrained(now, write) {
+		return false
+	}
 	a.selectWindows(permit, write)
 	c.addCost(write.Cost)
 	for _, w := range permit.listWindows() {
@@ -184,11 +201,15 @@ func (c *Client) TryAdmit(permit *Permit, write *Write) bool {
 // batchCost estimates the writes that have arrived behind this one. A part of it is reserved until ReleaseCredit.
 func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batchCost int) error {
 	a := c.controller
+	if err := c.waitForDrain(write, arrivalTime); err != nil {
+		return err
+	}
 	now := a.getTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.selectWindows(permit, write)
-	permit.client, permit.cost = c, write.Cost
+	permit.sortWindows()
+	permit.client, permit.cost, c.isPipelined = c, write.Cost, c.cost+batchCost > 0
 	c.addCost(write.Cost)
 	for index, w := range permit.listWindows() {
 		if c.tryStartWrite(now, w, write.Cost) {
@@ -199,10 +220,11 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 		now = a.getTime()
 		c.noteWait(now, now-waitStartTime)
 		if !isGranted {
-			c.noteWait(now, pipelineTimeout)
+			c.noteWait(now, minOverloadDelay)
 			permit.windowCount = index
 			permit.release(now)
-			refusedWritesCounter.Inc()
+			c.releaseCredit(now)
+			a.recordRefusals(1)
 			if w.isShared && c.cost > 0 {
 				return ErrShareExceeded
 			}
@@ -217,7 +239,9 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 // noteWait extends the backlog of a client that waits for more than 1/backlogPerWait of the time.
 func (c *Client) noteWait(now, duration time.Duration) {
 	c.backlogEndTime = min(max(c.backlogEndTime, now)+backlogPerWait*duration, now+limitRetention)
-	c.controller.clientBacklogEndTime = max(c.controller.clientBacklogEndTime, c.backlogEndTime)
+	if c.isPipelined {
+		c.controller.clientBacklogEndTime = max(c.controller.clientBacklogEndTime, c.backlogEndTime)
+	}
 }
 
 // WaitForPipeline calls wait, which blocks while the connection has its maximum of writes in progress. That hides
@@ -227,14 +251,17 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	a.mutex.Lock()
 	a.contention.waiterCount++
 	a.mutex.Unlock()
+	waitStartTime := a.getTime()
 	wait()
 	now := a.getTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	c.isPipelined = true
+	c.noteWait(now, now-waitStartTime)
 	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), false)
 	a.contention.waiterCount--
 	if hasTimedOut {
-		refusedWritesCounter.Inc()
+		a.recordRefusals(1)
 		return ErrShareExceeded
 	}
 	return nil
@@ -243,12 +270,16 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 // mayWait reports whether write, whose cost is included in c.cost, still waits for w. A pipelined plain
 // write has no timeout unless w is stalled, because bulk loaders do not resend.
 func (c *Client) mayWait(now time.Duration, w *window, write *Write, arrivalTime time.Duration) bool {
-	c.controller.noteDelayedWrite(now, w)
-	isIdle := c.cost == write.Cost
-	if write.IsPlain && !isIdle && !w.isStalled(now) {
+	a := c.controller
+	a.noteDelayedWrite(now, w)
+	if c.cost == write.Cost && (!c.isPipelined || w.isStalled(now) || a.isNetworkLimited(now)) {
+		return !a.contention.observeWait(now, now-arrivalTime, true)
+	}
+	if write.IsPlain && !w.isStalled(now) {
 		return true
 	}
-	return !c.controller.contention.observeWait(now, now-arrivalTime, isIdle)
+	isBlocked := w.isBlocked(now, write.Cost) && now-w.progressTime >= idleClientTimeout && !a.isBarrierBacklog(now)
+	return !a.contention.observeWait(now, now-arrivalTime, false) && !isBlocked
 }
 
 // waitForGrant reports whether w has counted the write. It releases the mutex while it waits.
@@ -260,13 +291,13 @@ func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTim
 	}
 	waiting := &waiter{client: c, window: w, cost: cost, batchCost: batchCost, granted: make(chan struct{})}
 	waiting.element, c.waiter = w.waiters.PushBack(waiting), waiting
-	if c.cost == cost && a.contention.isOverloaded(now) {
+	if c.cost == cost && a.contention.isLasting(now) {
 		w.waiters.MoveToFront(waiting.element) // In order of arrival, every admitted write would wait for its whole timeout.
 	}
 	a.contention.waiterCount++
 	delayedWritesCounter.Inc()
 	w.grantWaiters(now)
-	for !waiting.isGranted && c.mayWait(now, w, write, arrivalTime) {
+	for deadline := now + maxWaitDuration; !waiting.isGranted && now < deadline && c.mayWait(now, w, write, arrivalTime); {
 		checkDelay := computeCheckDelay(now-arrivalTime, c.cost == cost)
 		a.mutex.Unlock()
 		select {
@@ -275,6 +306,7 @@ func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTim
 		}
 		now = a.getTime()
 		a.mutex.Lock()
+		w.grantWaiters(now) // No write finishes when a pause ends.
 	}
 	waiting.remove()
 	a.contention.waiterCount--
@@ -333,6 +365,10 @@ func (c *Client) ReleaseCredit() {
 	now := a.getTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	c.releaseCredit(now)
+}
+
+func (c *Client) releaseCredit(now time.Duration) {
 	if w := c.creditWindow; w != nil {
 		w.cost -= c.creditCost
 		c.creditWindow, c.creditCost = nil, 0

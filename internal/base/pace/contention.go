@@ -6,15 +6,20 @@ const (
 	// A write is refused idleClientTimeout after its arrival. An immediate refusal would only bring a resend,
 	// which costs as many packets as a success. pipelineTimeout applies behind earlier writes of its client,
 	// whose replies need the rest of the 100 ms within which a write is answered.
-	idleClientTimeout, pipelineTimeout = 85 * time.Millisecond, 50 * time.Millisecond
+	idleClientTimeout, pipelineTimeout = 85 * time.Millisecond, 10 * time.Millisecond
 	// maxBulkClientCount waiting clients are a bulk load, which is never refused.
 	maxBulkClientCount = 2
 	// A burst lasts up to maxBurstDuration, and a gap of maxContentionGap ends it.
 	maxBurstDuration, maxContentionGap = time.Second, 250 * time.Millisecond
 	// maxBacklogDelay is the longest wait in a bounded backlog, such as that of a closed loop with deep pipelines.
 	maxBacklogDelay = time.Second
+	// maxWaitDuration ends any wait for one window, also that of a bulk load. It exceeds the 1.5 s after which
+	// a write in progress times out and frees its room.
+	maxWaitDuration = 2 * time.Second
 	// An overload ends overloadRetention after its last refusal.
 	overloadRetention = time.Second
+	// maxAdmissionBalance exceeds the batches in which pipelines are admitted and refused.
+	maxAdmissionBalance = 2048
 )
 
 // contention tells a lasting overload from a burst, a bulk load and a bounded backlog. In those, a
@@ -25,41 +30,44 @@ type contention struct {
 	// manyWaits has more waiting clients than a bulk load.
 	manyWaits       period
 	overloadEndTime time.Duration
-	// backlogDelay is a moving average of the delays of waiting writes.
-	backlogDelay time.Duration
+	// admissionBalance is the number of admitted writes less that of refused ones, within maxAdmissionBalance of 0.
+	admissionBalance int
 }
 
 // observeWait records that a write has no room, delay after its arrival, and reports whether it must be refused.
-// isIdle means that its client has no write in progress.
+// isIdle means that its client has no other write.
 func (c *contention) observeWait(now, delay time.Duration, isIdle bool) (hasTimedOut bool) {
 	if c.waiterCount > maxBulkClientCount {
 		c.manyWaits.extend(now)
 	}
-	c.backlogDelay += (delay - c.backlogDelay) / 16
-	isLasting := c.isOverloaded(now) || c.manyWaits.hasLasted(now, maxBurstDuration)
 	switch {
 	case isIdle:
-		hasTimedOut = delay >= idleClientTimeout
+		return delay >= idleClientTimeout
 	case c.isOverloaded(now):
 		hasTimedOut = delay >= pipelineTimeout
 	default:
-		hasTimedOut = delay >= maxBacklogDelay && isLasting
+		hasTimedOut = delay >= maxBacklogDelay && c.isLasting(now)
 	}
-	if hasTimedOut && isLasting {
+	if hasTimedOut {
 		c.overloadEndTime = now + overloadRetention
 	}
 	return hasTimedOut
 }
 
+// isLasting reports whether the waits are more than a burst.
+func (c *contention) isLasting(now time.Duration) bool {
+	return c.isOverloaded(now) || c.manyWaits.hasLasted(now, maxBurstDuration)
+}
+
+// isOverloaded reports whether the backlogs of pipelines are being refused.
 func (c *contention) isOverloaded(now time.Duration) bool { return now < c.overloadEndTime }
 
-// getBoundedBacklogDelay returns how long writes wait in a backlog that is no overload, or 0 if there is none.
-func (c *contention) getBoundedBacklogDelay(now time.Duration) time.Duration {
-	if c.isOverloaded(now) || !c.manyWaits.hasLasted(now, 0) {
-		return 0
-	}
-	return c.backlogDelay
+func (c *contention) recordOutcomes(admittedCount, refusedCount int) {
+	c.admissionBalance = min(max(c.admissionBalance+admittedCount-refusedCount, -maxAdmissionBalance), maxAdmissionBalance)
 }
+
+// hasSmallExcess reports whether most of the recent writes were admitted.
+func (c *contention) hasSmallExcess() bool { return c.admissionBalance > 0 }
 
 // period is a sequence of events without a gap of maxContentionGap.
 type period struct{ startTime, endTime time.Duration }

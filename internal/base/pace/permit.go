@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,6 +58,12 @@ func (p *Permit) addWindow(added *window) {
 	}
 }
 
+// sortWindows must precede a wait. A write occupies its earlier windows while it waits for a later one, so all
+// writes must acquire them in one order.
+func (p *Permit) sortWindows() {
+	slices.SortFunc(p.listWindows(), func(left, right *window) int { return cmp.Compare(left.rank, right.rank) })
+}
+
 // Finish ends the write. isDecided means that it was executed, with whatever result.
 func (p *Permit) Finish(isDecided bool) {
 	if p == nil || p.client == nil {
@@ -68,7 +75,7 @@ func (p *Permit) Finish(isDecided bool) {
 	a.mutex.Lock()
 	a.observeDelay(now, p, isDecided)
 	p.release(now)
-	needsNetworkCheck := a.tryStartNetworkCheck(now, delay)
+	needsNetworkCheck := a.tryStartNetworkCheck(now, delay, isDecided)
 	isSampled := isDecided && now >= a.nextSampleTime && !a.isBarrierBacklog(p.startTime)
 	if isSampled {
 		a.nextSampleTime = now + writeSampleInterval

@@ -16,6 +16,8 @@ const (
 	slowRoundThreshold = 2
 	// A delay that lasts for baseDelayRoundTripCount times its length at the lowest limit is no queue.
 	baseDelayRoundTripCount = 3
+	// usualCostInterval is the time constant of usualCost.
+	usualCostInterval = 4 * time.Second
 	// initialLimit admits two full pipelines of transfers. A limit returns to it after limitRetention
 	// without a slow round or a delayed write.
 	initialLimit   = 4096 * TransferCost
@@ -33,6 +35,8 @@ const (
 // adjusts its limit until their delay is at a target, whatever the bottleneck is. It reads no clock.
 type window struct {
 	limit float64
+	// rank is the position in the order of acquisition: shards, then peers, then the node.
+	rank int64
 	// isRemote means that another node serves the resource.
 	isRemote bool
 	// isShared marks the window that all writes use. Its stall can be that of a single shard.
@@ -45,11 +49,16 @@ type window struct {
 	lastDelay      time.Duration
 	meanRate       float64
 	slowRoundCount int
-	round          round
+	// usualCost is the mean cost in progress, without queues, of the rounds in which no write has waited.
+	usualCost float64
+	round     round
 	// minLimitStartTime is since when the rounds have been slow although the window was full at its lowest limit.
-	minLimitStartTime time.Duration
+	// minLimitDelay is the lowest delay of a write since then.
+	minLimitStartTime, minLimitDelay time.Duration
 	// progressTime is when a write last finished, or started in the empty window.
 	progressTime time.Duration
+	// activityEndTime is idleClientTimeout after a write last finished.
+	activityEndTime time.Duration
 	// A limit below one transfer is kept on average, by a pause after each write until pauseEndTime.
 	pauseEndTime time.Duration
 	// limitEndTime is when limit returns to initialLimit.
@@ -67,6 +76,8 @@ type round struct {
 	delaySum, minDelay time.Duration
 	// hasDelayedWrite means that a write has found the window full.
 	hasDelayedWrite bool
+	// hasFailedWrite means that a timeout is among the delays, which says nothing about the base delay.
+	hasFailedWrite bool
 }
 
 // bounds limit the adjustments of a window.
@@ -74,6 +85,8 @@ type bounds struct {
 	minLimit float64
 	// A delay above maxBaseDelay is always taken for a queue.
 	maxBaseDelay time.Duration
+	// isQueueShared means that other nodes keep a queue filled even at minLimit. Only the fastest writes miss it.
+	isQueueShared bool
 }
 
 func (w *window) getRetention() time.Duration {
@@ -99,6 +112,15 @@ func (w *window) getLimit(now time.Duration) int {
 
 func (w *window) isStalled(now time.Duration) bool {
 	return now-w.progressTime > stallTimeout+2*w.baseDelay
+}
+
+// isBlocked reports whether the window holds a whole burst, and has finished nothing within idleClientTimeout. For a heavy
+// writeCost that takes maxBacklogDelay, because two pipelines of such writes are a whole burst.
+func (w *window) isBlocked(now time.Duration, writeCost int) bool {
+	if writeCost >= minHeavyCost && now-w.progressTime < maxBacklogDelay {
+		return false
+	}
+	return w.cost >= initialLimit && now >= w.activityEndTime
 }
 
 func (w *window) noteDelayedWrite(now time.Duration) {
@@ -139,6 +161,9 @@ func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	// makes the windows of all nodes that share a bottleneck converge to similar limits.
 	rate := float64(ended.finishedCost) / (now - ended.startTime).Seconds()
 	w.lastDelay, w.meanRate = delay, w.meanRate+(rate-w.meanRate)/4
+	if !ended.hasDelayedWrite {
+		w.usualCost += (rate*w.baseDelay.Seconds() - w.usualCost) * min(float64(now-ended.startTime)/float64(usualCostInterval), 1)
+	}
 	change := w.meanRate*(targetDelay-delay).Seconds()/2 + allowed.minLimit/16
 	if delay > targetDelay*3/4 { // A change shows only after a whole delay, and would oscillate around the target.
 		change *= min(float64(now-ended.startTime)/float64(targetDelay), 1)
@@ -146,28 +171,46 @@ func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	if ended.sampleCount < minRoundSampleCount { // A few writes may have waited for another of their resources.
 		change = max(change, -min(w.limit, float64(ended.maxCost))/3)
 	}
+	if ended.hasFailedWrite && delay > targetDelay { // Failed writes add nothing to meanRate, but load the resource too.
+		change = min(change, -min(w.limit, float64(ended.maxCost))/3)
+	}
 	switch {
 	case w.limit < TransferCost && delay < targetDelay:
 		w.limit *= 2 - float64(delay)/float64(targetDelay)
 	case change > 0 && ended.hasDelayedWrite:
 		w.limit += min(change, w.limit)
 	case change < 0 && (w.slowRoundCount >= slowRoundThreshold || ended.minDelay > targetDelay):
-		lowered := max(min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()*3/4, allowed.minLimit)
+		lowered, targetCost := min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()
+		if ended.sampleCount >= minRoundSampleCount {
+			lowered = min(lowered, targetCost*3/2)
+		}
+		lowered = max(lowered, targetCost*3/4, allowed.minLimit)
 		w.limit, w.limitEndTime = min(w.limit, lowered), now+w.getRetention()
 	}
+	w.limit = max(w.limit, allowed.minLimit) // minLimit rises when a congestion or an overload ends.
 }
 
 // updateBaseDelay raises baseDelay only after delays that no lower limit could have shortened.
 func (w *window) updateBaseDelay(now, delay time.Duration, maxCost int, allowed bounds) {
 	minLimit := int(allowed.minLimit)
 	isAtMinLimit := w.slowRoundCount > 0 && w.round.hasDelayedWrite && int(w.limit) <= minLimit && w.cost <= 2*minLimit
-	if !isAtMinLimit {
-		w.minLimitStartTime = now
+	if !isAtMinLimit || w.round.hasFailedWrite {
+		w.minLimitStartTime, w.minLimitDelay = now, delay
 	}
+	w.minLimitDelay = min(w.minLimitDelay, w.round.minDelay)
 	switch {
-	case delay < w.baseDelay || now-w.minLimitStartTime > baseDelayRoundTripCount*delay:
+	case w.baseDelay == 0 && w.isShared:
+		w.baseDelay = w.round.minDelay
+	case delay < w.baseDelay/2:
+		w.baseDelay = (w.baseDelay + delay) / 2
+	case delay < w.baseDelay: // The fastest round of an uneven machine is not its base.
+		w.baseDelay -= (w.baseDelay - delay) / 64
+	case now-w.minLimitStartTime > baseDelayRoundTripCount*delay:
+		if allowed.isQueueShared {
+			delay = max(w.baseDelay, w.minLimitDelay)
+		}
 		w.baseDelay = delay
-	case maxCost <= minLimit && !w.round.hasDelayedWrite:
+	case maxCost <= minLimit && !w.round.hasDelayedWrite && !w.round.hasFailedWrite:
 		w.baseDelay += min(delay-w.baseDelay, minQueueDelay) / 64
 	}
 	w.baseDelay = min(w.baseDelay, allowed.maxBaseDelay)

@@ -29,14 +29,6 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 	return isSuspected || hasDialFailed
 }
 
-// HasDialFailed reports whether node is suspected because it accepts no connection, and not only for its silence.
-func (t *Transport) HasDialFailed(lane Lane, node base.NodeID) bool {
-	link := t.getLink(lane, node)
-	link.mu.Lock()
-	defer link.mu.Unlock()
-	return link.hasDialFailedLocked(time.Now())
-}
-
 func (l *link) hasDialFailedLocked(now time.Time) bool {
 	return l.current == nil && l.dialBackoff > 0 && now.Sub(l.dialFailedAt) < l.dialBackoff+pingDelay
 }

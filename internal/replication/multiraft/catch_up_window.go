@@ -11,8 +11,8 @@ const (
 	targetQueueDelay = 10 * time.Millisecond
 	// maxCreditQueueDelay is the queueing delay above which catch-up loses its guaranteed rate.
 	maxCreditQueueDelay = 50 * time.Millisecond
-	// After maxYieldDuration, catch-up gets half as much again, up to maxCompetingQueueDelay. If it shares a bottleneck with
-	// live writes, admission then lowers their rate, because that delay exceeds its target.
+	// After maxYieldDuration, catch-up gets half as much again, up to maxCompetingQueueDelay. At that delay,
+	// admission lowers the rate of live writes if the network is congested.
 	maxYieldDuration, maxCompetingQueueDelay = 10 * time.Second, 200 * time.Millisecond
 	// windowIdleTimeout is the time without a round trip after which a window's measurements are discarded.
 	windowIdleTimeout = time.Second
@@ -55,10 +55,17 @@ func (w *catchUpWindow) addChunk(byteCount int64) {
 	w.creditBytes = max(w.creditBytes-byteCount, -maxEntryBytes)
 }
 
+func (w *catchUpWindow) isCompeting() bool { return w.sampleTime-w.startTime >= maxYieldDuration }
+
+// isStarved reports whether only fewer live writes would let the catch-up end.
+func (w *catchUpWindow) isStarved() bool {
+	return w.isCompeting() && w.queueDelay >= maxCompetingQueueDelay
+}
+
 // addCredit guarantees a quarter more than the committedBytes, which a current follower would receive too.
 func (w *catchUpWindow) addCredit(committedBytes int64) {
 	maxQueueDelay := maxCreditQueueDelay
-	if w.sampleTime-w.startTime >= maxYieldDuration {
+	if w.isCompeting() {
 		maxQueueDelay, committedBytes = maxCompetingQueueDelay, committedBytes*3/2
 	}
 	if w.queueDelay < maxQueueDelay {

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
@@ -63,6 +64,8 @@ type CoreConfig struct {
 	FailureDetector *transport.FailureDetector
 	// IsPacketBound, unless nil, is transport.Transport.IsPacketBound.
 	IsPacketBound func() bool
+	// Admission slows live writes down for a starved catch-up. It may be nil.
+	Admission *pace.AdmissionController
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.

@@ -21,6 +21,7 @@ func TestReturningReplicaCatchesUpBehindAFullLink(t *testing.T) {
 		o := runOutage(t, 1, 1000, 1_500_000, 2*time.Second)
 		admission := pace.New(pace.Options{}).GetAdmission()
 		admission.SetNetwork(congestedNetwork{})
+		o.leader.Admission = admission
 		client, startTime, committedCount := admission.NewClient(), o.now, 0
 		o.runUntil(time.Minute, "node 3 to catch up", func() bool {
 			time.Sleep(time.Millisecond) // The scripted clock advances as much.

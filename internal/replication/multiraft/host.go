@@ -131,6 +131,7 @@ func Open(config Config) (*Host, error) {
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, FailureDetector: detector,
 		Random:           rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.Node))),
 		IsPacketBound:    config.Transport.IsPacketBound,
+		Admission:        config.Pacer.GetAdmission(),
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)
 	if err != nil {

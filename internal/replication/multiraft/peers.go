@@ -307,6 +307,9 @@ func (t *peerTable) tickPeers() {
 	t.updateAvailability()
 	for _, p := range t.orderedPeers {
 		p.catchUp.resetIfIdle(t.core.now)
+		if p.catchUp.isStarved() {
+			t.core.Admission.YieldNetwork()
+		}
 		p.isHeard = p.isHeard && !t.core.FailureDetector.IsDown(p.id, p.heardTime, t.core.now)
 		t.updatePeer(p)
 		if (p.isNeeded || t.core.now < p.requestUntil) && t.core.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {

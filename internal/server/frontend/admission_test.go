@@ -50,7 +50,32 @@ func (f *fixture) startTransactions(prefix string, count int) *testClient {
 	return f.connect().send(commands...)
 }
 
+// burstLimit is the number of transfers that a node runs before it has measured its rate.
+const burstLimit = 4096
+
 func TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		depth := DefaultLimits.MaxPipelineDepth
+		f.store.hold()
+		for _, prefix := range []string{"a", "e", "f"} {
+			f.startTransactions(prefix, burstLimit/3)
+		}
+		f.expectHeld(burstLimit - 1)
+		client := f.startTransactions("b", 2*depth)
+		time.Sleep(100 * time.Millisecond)
+		unpipelined := f.startTransactions("c", 1)
+		f.expectHeld(burstLimit + 1)
+		// Any request that were still in the socket would now succeed.
+		f.store.release()
+		unpipelined.expect("+OK")
+		client.expect(append([]string{"+OK"}, slices.Repeat([]string{"-TRYAGAIN"}, 2*depth-1)...)...)
+		f.store.hold()
+		f.startTransactions("d", depth)
+		f.expectHeld(depth)
+	})
+}
+
+func TestOverloadedNodeRefusesTheBacklogOfANewClient(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		depth := DefaultLimits.MaxPipelineDepth
 		f.store.hold()
@@ -155,6 +180,22 @@ func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHeavyTransactionsBeyondTheLimitOfAStalledNodeAreRefused(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		const weight, keyCount = 16, 49
+		count := burstLimit / weight * 5 / 16
+		f.store.hold()
+		f.startWideTransactions("a", count, keyCount, "1")
+		f.startWideTransactions("b", count, keyCount, "1")
+		excess := f.startWideTransactions("c", 3*count/2, keyCount, "1")
+		time.Sleep(2 * time.Second)
+		f.expectHeld(burstLimit / weight)
+		f.store.release()
+		admittedCount := burstLimit/weight - 2*count
+		excess.expect(slices.Concat(slices.Repeat([]string{"+OK"}, admittedCount), slices.Repeat([]string{"-TRYAGAIN"}, 3*count/2-admittedCount))...)
+	})
 }
 
 func TestBurstOfTwoPipelinesOfHeavyTransactionsWaits(t *testing.T) {

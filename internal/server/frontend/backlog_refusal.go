@@ -56,7 +56,7 @@ func (c *connection) enqueueRefusalRun() {
 		return
 	}
 	c.backlogRefusal.runCount = 0
-	pace.CountRefusals(count)
+	c.server.pacer.GetAdmission().CountRefusals(count)
 	tryAgainCounter.Add(float64(count))
 	commandCounters[typeOther].Add(float64(count - 1)) // The writer counts the call.
 	call := c.newCall()

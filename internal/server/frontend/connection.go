@@ -224,6 +224,9 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 // enqueue appends call to the pipeline, and then blocks while the pipeline is full. A call that is
 // neither finished nor deferred is submitted at the latest before the reader next blocks.
 func (c *connection) enqueue(call *call) {
+	if call.kind != callLocal && call.runsAlone() {
+		c.waitForAllCalls() // Earlier calls may be deferred, and need the room that the permit of call would occupy.
+	}
 	if call.kind != callLocal && call.isWrite {
 		err := c.reserveLargeTransaction(call)
 		if err == nil {
@@ -276,8 +279,8 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	return isFull
 }
 
+// runAlone needs all earlier calls to have finished.
 func (c *connection) runAlone(call *call) (isFull bool) {
-	c.waitForAllCalls()
 	call.request.IsOrdered = call.isWrite || len(call.request.Watches) > 0
 	isFull = c.pipeline.add(call)
 	c.submitter.add(call)

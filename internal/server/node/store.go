@@ -26,7 +26,7 @@ func (n *Node) startStore() {
 	})
 	n.Transactions = txn.NewService(txn.Config{
 		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport, IsRedoPending: n.CopyMarker.IsRedoPending, CheckClientAccess: n.CopyMarker.CheckClientAccess,
-		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Logger: n.Logger,
+		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Admission: n.Pacer.GetAdmission(), Logger: n.Logger,
 	})
 	n.OnStop(n.Transactions.Close)
 }

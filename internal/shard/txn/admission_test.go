@@ -20,7 +20,8 @@ import (
 // synctest, which a test advances with that of the cluster.
 type admittingCluster struct {
 	*testCluster
-	clients []*pace.Client
+	controllers []*pace.AdmissionController
+	clients     []*pace.Client
 	// waiting has a function for each transaction without room, which reports whether its wait has ended.
 	waiting []func() bool
 }
@@ -37,7 +38,7 @@ func newAdmittingCluster(t *testing.T, nodeCount int, network modelNetwork) *adm
 	for range nodeCount {
 		controller := pace.New(pace.Options{}).GetAdmission()
 		controller.SetNetwork(network)
-		c.clients = append(c.clients, controller.NewClient())
+		c.controllers, c.clients = append(c.controllers, controller), append(c.clients, controller.NewClient())
 	}
 	return c
 }
@@ -59,6 +60,7 @@ func (c *admittingCluster) beginAdmitted(id string, operations []kv.Operation, d
 				done(reply, err)
 			})
 		case c.now >= deadline:
+			c.controllers[home.id-1].CountRefusals(1)
 			done(kv.Reply{}, pace.ErrOverloaded)
 		default:
 			return false
@@ -110,6 +112,7 @@ func newCappedNetwork(t *testing.T, nodeCount int) *cappedNetwork {
 		receiver := &cappedReceiver{testNode: n, network: network, stallTimes: map[base.NodeID]time.Duration{}}
 		n.isThrottled, n.core = true, NewCore(n.id, receiver, testRetention)
 		n.machine.HandleEvents = n.core.HandleEvents
+		n.core.setAdmission(network.controllers[n.id-1])
 		network.receivers = append(network.receivers, receiver)
 	}
 	return network
@@ -255,12 +258,45 @@ func TestKnownIssueBacklogKeepsQueuesTooLongForABarrier(t *testing.T) {
 	})
 }
 
-func TestShardThatAllNodesOverloadKeepsCommittingAndRecovers(t *testing.T) {
+// The coordinator of a snapshot repeats its probes until each round trip takes at most 30 ms.
+func TestLastingBacklogDrainsItsQueuesWhenADelayedSnapshotStarts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		const maxQueueLength = int(cappedPacketsPerTick * 30 * time.Millisecond / TickInterval)
+		const normalRate, attemptInterval, probeDuration = 24, 5 * time.Second, 300 * time.Millisecond
+		c := newCappedNetwork(t, 24)
+		c.offerLoad(4*normalRate, 4*time.Second) // A drain needs 3 s of refusals.
+		for attempt := range 3 {
+			c.offerLoad(4*normalRate, attemptInterval-probeDuration)
+			committedCount := c.committedCount
+			for _, controller := range c.controllers {
+				controller.DrainNetwork()
+			}
+			c.offerLoad(4*normalRate, probeDuration)
+			if rate := float64(committedCount+c.committedCount) / float64(attemptInterval/TickInterval); rate < 0.6*normalRate {
+				t.Errorf("before attempt %d: %.1f commits a tick, expected at least %.1f", attempt, rate, 0.6*normalRate)
+			}
+			for _, receiver := range c.receivers {
+				if length := len(receiver.queue); length > maxQueueLength {
+					t.Errorf("attempt %d: node %d has a queue of %d packets, expected at most %d", attempt, receiver.id, length, maxQueueLength)
+				}
+			}
+		}
+	})
+}
+
+func TestShardThatAllNodesOverloadKeepsCommittingAndRecovers(t *testing.T) {
+	t.Parallel()
+	t.Run("100 nodes", func(t *testing.T) { overloadOneShard(t, 100, 40) })
+	// Each node sends the shard only 12.5 transfers a second.
+	t.Run("400 nodes", func(t *testing.T) { overloadOneShard(t, 400, 100) })
+}
+
+func overloadOneShard(t *testing.T, nodeCount, transfersPerTick int) {
+	synctest.Test(t, func(t *testing.T) {
 		// A transfer takes two messages: the write and its release.
-		const transfersPerTick, normalCapacity, reducedCapacity = 40, 120, 50
-		c := newAdmittingCluster(t, 100, func() bool { return false })
+		normalCapacity, reducedCapacity := 3*transfersPerTick, transfersPerTick*5/4
+		c := newAdmittingCluster(t, nodeCount, func() bool { return false })
 		hot := c.findNode([]byte("hot"))
 		hot.isThrottled, c.prefersLinear = true, true
 		var sentCount, committedCount, unknownCount int

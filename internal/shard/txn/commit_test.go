@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -107,28 +106,14 @@ func TestFalseGuardTakesPrecedenceOverAnErrorOnAnEarlierShard(t *testing.T) {
 	c.expectReply(reply, 0, "GUARDFAILED IFEXISTS a", nil)
 }
 
-// dialingNode cannot dial silent nodes, which is why it suspects them at once.
-type dialingNode struct{ *testNode }
-
-func (n dialingNode) HasDialFailed(node base.NodeID) bool { return n.IsSuspected(node) }
-
 func TestSuspectedParticipantGetsEarlyAnswers(t *testing.T) {
-	t.Run("killed", func(t *testing.T) { expectEarlyAnswers(t, true, 100*time.Millisecond) })
-	t.Run("frozen", func(t *testing.T) { expectEarlyAnswers(t, false, 200*time.Millisecond+TickInterval) })
-}
-
-func expectEarlyAnswers(t *testing.T, hasDialFailed bool, maxDelay time.Duration) {
 	for _, isLinear := range []bool{false, true} {
 		c := newTestCluster(t, 0, 4)
 		c.prefersLinear = isLinear
-		if home := c.findNode([]byte("{d}")); hasDialFailed {
-			home.core = NewCore(home.id, dialingNode{home}, testRetention)
-			home.machine.HandleEvents = home.core.HandleEvents
-		}
 		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
 		silent := c.findNode([]byte("c"))
 		silent.isSilent = true
-		c.expectReply(c.credit("{d}1", "a", "c"), maxDelay, "", multiraft.ErrUnknown)
+		c.expectReply(c.credit("{d}1", "a", "c"), 100*time.Millisecond, "", multiraft.ErrUnknown)
 		c.expectReply(c.credit("{d}2", "a", "c"), 0, "", multiraft.ErrNotProposed)
 		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
 		c.expectReply(c.credit("{d}3", "a", "b"), 0, "OK", nil)

@@ -388,8 +388,12 @@ func (c *coordinator) withdraw(job *Transaction, cause error) {
 	if !job.mayCommit() {
 		return
 	}
+	// On a congested network, a silent shard has the request in its queue. The packets of a withdrawal
+	// would arrive after it, and overflow that queue for the next attempts.
+	isQueued := errors.Is(cause, errUnavailable) && c.admission.IsNetworkLimited()
 	for index := range job.parts {
 		if missing := &job.parts[index]; missing.state < partGranted {
+			missing.isDeferred = isQueued && missing.sendCount <= 1
 			c.requestVote(job, missing)
 		}
 	}

@@ -143,24 +143,3 @@ func TestReelectedLeaderAwaitsTheResultOfASingleShardTransaction(t *testing.T) {
 	last.receiveMessages(1)
 	c.expectReply(reply, TickInterval, "", kv.ErrConflict)
 }
-
-// A restart on saturated cores can stall another node for that long.
-func TestBriefStallOfAParticipantGivesNoUnknown(t *testing.T) {
-	c := newTestCluster(t, 0, 4)
-	stalled := c.findNode([]byte("a"))
-	for _, stall := range []struct {
-		id       string
-		duration time.Duration
-		reply    string
-		err      error
-	}{
-		{"{d}first", 4 * suspicionDelay, "OK", nil}, {"{d}repeated", 700 * time.Millisecond, "OK", nil},
-		{"{d}failure", 2 * time.Second, "", multiraft.ErrUnknown}, {"{d}later", stallTimeout + TickInterval, "", multiraft.ErrUnknown},
-	} {
-		stalled.isSilent = true
-		reply := c.credit(stall.id, "{d}", "a")
-		c.runFor(stall.duration)
-		stalled.isSilent = false
-		c.expectReply(reply, time.Second, stall.reply, stall.err)
-	}
-}

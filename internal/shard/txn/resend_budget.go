@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // All nodes repeat their requests to a node that stops answering, and in a large cluster no two of them
@@ -18,11 +19,25 @@ const (
 	resendBurstCount = 2
 	// maxBackoffIntervalCount bounds the resend timeout of an old request, in token intervals.
 	maxBackoffIntervalCount = 2
+	// On a congested network a request is late and not lost, so resends are congestionResendFactor times as rare.
+	congestionResendFactor = 4
 )
+
+// setAdmission must precede the first input.
+func (c *Core) setAdmission(admission *pace.AdmissionController) {
+	c.coordinatorRole.network.admission, c.participantRole.network.admission = admission, admission
+}
+
+func (n *network) extendForCongestion(interval time.Duration) time.Duration {
+	if n.admission.IsNetworkLimited() {
+		return congestionResendFactor * interval
+	}
+	return interval
+}
 
 // getResendInterval returns the time in which a bucket gains one token.
 func (n *network) getResendInterval() time.Duration {
-	return min(time.Duration(n.GetNodeCount())*resendIntervalPerNode, deferredSendTimeout)
+	return min(n.extendForCongestion(time.Duration(n.GetNodeCount())*resendIntervalPerNode), deferredSendTimeout)
 }
 
 // sendRateLimited is like send, but opens a packet only with a token. It returns the longest delay of sent.

@@ -44,7 +44,7 @@ func newCoordinatorRole(node base.NodeID, environment Environment) *coordinatorR
 
 func (r *coordinatorRole) receivePacket(from base.NodeID, packet []byte) error {
 	r.network.updateTime()
-	r.network.endSuspicion(from)
+	delete(r.network.suspects, from)
 	prefetch := func(received *message) { r.coordinator.jobs.prefetchJob(received.key) }
 	return r.window.decodePacket(packet, prefetch, func(received *message) { r.handleMessage(from, received) })
 }

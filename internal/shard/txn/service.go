@@ -46,6 +46,8 @@ type Config struct {
 	Retention time.Duration
 	// Memory bounds the received packets that wait for the Core, and its commands in flight. Nil means no bound.
 	Memory *memory.Account
+	// Admission tells whether the network is congested. It may be nil.
+	Admission *pace.AdmissionController
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -98,6 +100,7 @@ func NewService(config Config) *Service {
 		}
 		return 0
 	})
+	s.core.setAdmission(config.Admission)
 	s.core.SetPendingRedoSource(config.IsRedoPending)
 	s.core.SetClientAccessCheck(config.CheckClientAccess)
 	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole

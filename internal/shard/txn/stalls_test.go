@@ -1,17 +1,18 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-func TestKnownIssueRepeatedPausesOfANodeDelayTransactionsAfterItResumes(t *testing.T) {
-	var violation error
+func TestRepeatedPausesOfANodeDelayNoTransactionAfterItResumes(t *testing.T) {
 	for name, pause := range map[string]struct {
 		duration, recoveryDelay time.Duration
 		isCongested             bool
@@ -48,10 +49,50 @@ func TestKnownIssueRepeatedPausesOfANodeDelayTransactionsAfterItResumes(t *testi
 				}
 				sendCredit(fmt.Sprint("{d}other", round), "b")
 				if runFor(5 * TickInterval); committedCount != 101 {
-					violation = fmt.Errorf("%s, round %d: committed count = %d, expected 101", name, round, committedCount)
+					t.Errorf("%s, round %d: committed count = %d, expected 101", name, round, committedCount)
 				}
 			}
 		})
 	}
-	testkit.ExpectFailure(t, violation, "committed count")
+}
+
+// detectionDelay is how long the transport polls a frozen node before it suspects it: 40 ms until a ping, and 120 ms for the answer.
+const detectionDelay = 160 * time.Millisecond
+
+// pingingNode suspects a silent node after detectionDelay, and not at once.
+type pingingNode struct {
+	*testNode
+	firstPollTimes map[base.NodeID]time.Duration
+}
+
+func (n pingingNode) IsSuspected(node base.NodeID) bool {
+	if !n.testNode.IsSuspected(node) {
+		delete(n.firstPollTimes, node)
+		return false
+	}
+	n.firstPollTimes[node] = cmp.Or(n.firstPollTimes[node], n.now)
+	return n.now-n.firstPollTimes[node] >= detectionDelay
+}
+
+// A restart on saturated cores can stall another node for 160 ms.
+func TestBriefStallOfAParticipantGivesNoUnknown(t *testing.T) {
+	const answerTimeout = 200*time.Millisecond + TickInterval
+	c := newTestCluster(t, 0, 4)
+	home, stalled := pingingNode{c.findNode([]byte("{d}")), map[base.NodeID]time.Duration{}}, c.findNode([]byte("a"))
+	home.core = NewCore(home.id, home, testRetention)
+	home.machine.HandleEvents = home.core.HandleEvents
+	for index, duration := range []time.Duration{160 * time.Millisecond, 700 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, answerTimeout, 160 * time.Millisecond} {
+		clear(home.firstPollTimes)
+		stalled.isSilent = true
+		reply := c.credit(fmt.Sprint("{d}", index), "{d}", "a")
+		c.runFor(min(duration, answerTimeout))
+		if duration >= answerTimeout {
+			c.expectReply(reply, 0, "", multiraft.ErrUnknown)
+			c.runFor(duration - answerTimeout)
+		}
+		stalled.isSilent = false
+		if c.runFor(time.Second); duration < answerTimeout {
+			c.expectReply(reply, 0, "OK", nil)
+		}
+	}
 }

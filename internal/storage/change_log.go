@@ -13,7 +13,7 @@ import (
 const agePartBytes = 16 << 10
 
 // changeRun is the output of one flush of a group. The change log of a group is its memtables, whose
-// entries carry the index of their batch, over its runs. A run's files are hard links to the sstables that
+// entries carry the index of their write, over its runs. A run's files are hard links to the sstables that
 // were ingested, so they keep every value and tombstone through compaction, and cost no write.
 type changeRun struct {
 	lastIndex uint64

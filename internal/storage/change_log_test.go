@@ -123,6 +123,9 @@ func TestTransferredStateKeepsTheChangesAfterTheFloor(t *testing.T) {
 	loader, err := receiver.NewLoader(1)
 	requireNoError(t, errors.Join(err, changes(t.Context(), loader.NewChangePart(pin.GetChangeFloor(1)).AddRecord),
 		pin.OpenState(1)(t.Context(), loader.AddRecord), loader.Finish(Applied{Index: 5}), loader.Install()))
+	if floor := mustPin(t, receiver, 1).GetChangeFloor(1); floor != 2 {
+		t.Errorf("the receiver would send the changes after index %d, expected 2", floor)
+	}
 	for _, engine := range []*Engine{receiver, mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem.CrashClone(vfs.CrashCloneCfg{})})} {
 		requireChangeLog(t, engine, 2)
 		requireRecordCount(t, mustOpenGroup(t, engine, 1), 5)
@@ -159,5 +162,21 @@ func TestDiscardedRangesAreGoneAfterAFlush(t *testing.T) {
 	requireRecordCount(t, group, 450)
 	for number, expected := range map[int][]byte{10: nil, 101: value[:1], 300: nil, 301: value} {
 		requireValue(t, group, number, expected)
+	}
+}
+
+func TestChangesOfOneBatchKeepTheIndexesOfTheirEntries(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	batch := mustOpenGroup(t, engine, 1).NewBatch()
+	for number := range 10 {
+		batch.EntryIndex = uint64(number + 1)
+		batch.Set(formatKey(number), []byte("value"))
+	}
+	requireNoError(t, batch.Commit(Applied{Index: 10}))
+	for range 2 {
+		if count, err := countChanges(mustPin(t, engine, 1), 7); count != 3 || err != nil {
+			t.Errorf("changes after index 7: count = %d, error %v; expected 3", count, err)
+		}
+		requireNoError(t, engine.Flush())
 	}
 }

@@ -37,6 +37,13 @@ func (e *Engine) SetChangeFloor(id base.GroupID, index uint64) {
 	}
 }
 
+// InitializeChangeFloor is SetChangeFloor for a group that has no floor.
+func (e *Engine) InitializeChangeFloor(id base.GroupID, index uint64) {
+	if group := e.findGroup(id); group != nil {
+		group.changeFloor.CompareAndSwap(noChangeFloor, index)
+	}
+}
+
 // ClearChangeFloor removes the floor of the group id.
 func (e *Engine) ClearChangeFloor(id base.GroupID) { e.SetChangeFloor(id, noChangeFloor) }
 

@@ -105,6 +105,8 @@ func (g *Group) GetDurableIndex() uint64 { return g.durableIndex.Load() }
 type Batch struct {
 	// ReadObserver may be set before the first Get.
 	ReadObserver ReadObserver
+	// EntryIndex is the Raft index that the change log records for the next writes. 0 means the index of the Commit.
+	EntryIndex uint64
 
 	group *Group
 	// writes is nil until the first write.
@@ -125,6 +127,7 @@ func (g *Group) NewBatch() *Batch {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.batch.group, g.batch.space, g.batch.ReadObserver, g.batch.reads = g, g.space, nil, batchReads{}
+	g.batch.EntryIndex = 0
 	cpucache.PrefetchObject(g.active)
 	cpucache.PrefetchObject(g.cachedRows)
 	return &g.batch
@@ -149,7 +152,7 @@ func (b *Batch) put(key, value []byte, isTombstone bool) {
 		panic(fmt.Sprintf("key of %d bytes exceeds the limit of %d", len(key), maxKeyBytes))
 	}
 	memory.WaitForCollection(int64(len(value)))
-	b.prepareWrites().put(computeTag(key), key, value, isTombstone, 0)
+	b.prepareWrites().put(computeTag(key), key, value, isTombstone, b.EntryIndex)
 }
 
 // DiscardRange implements Writer.

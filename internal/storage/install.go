@@ -137,6 +137,9 @@ func (e *Engine) replaceGroup(id base.GroupID, loader *Loader) error {
 			finished.isDone, finished.err = true, err
 		}
 	}
+	if own.err == nil && loader != nil && loader.changePart != nil {
+		e.InitializeChangeFloor(id, own.next.changeLogStart)
+	}
 	return own.err
 }
 

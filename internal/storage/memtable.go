@@ -222,8 +222,9 @@ func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index ui
 	return getSlotAddress(*slot)
 }
 
-// putAll stores the newest version of every key of source, and its discarded ranges. source must then be reset.
-func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) int64) {
+// putAll stores the newest version of every key of source, and its discarded ranges. A version without
+// an index gets defaultIndex. source must then be reset.
+func (t *memtable) putAll(source *memtable, defaultIndex uint64, getExpiry func(entry) int64) {
 	usedCount := 0
 	for _, slot := range source.slots {
 		source.slots[usedCount] = slot
@@ -244,6 +245,10 @@ func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) 
 		cpucache.PrefetchElements(t.free, newBytes)
 		for _, slot := range slots {
 			version := source.chunks.getEntry(getSlotAddress(slot))
+			index := version.getIndex()
+			if index == 0 {
+				index = defaultIndex
+			}
 			t.putVersion(slot>>addressBits, version, index, getExpiry(version))
 		}
 	}

@@ -96,8 +96,8 @@ func visitUnlessDone(ctx context.Context, visit func(base.Record) error, record 
 }
 
 // OpenChanges returns the pinned value, or a tombstone, of each key of the group id that was set or deleted
-// after afterIndex. It may include keys that were last changed in the batch that contained afterIndex, or that
-// a Loader received together with later ones. If the change log does not reach back that far, it returns
+// after afterIndex. It may include keys that a Loader received together with later ones.
+// If the change log does not reach back that far, it returns
 // ErrChangeLogGap. So does the source if it finds a damaged file.
 func (p *Pin) OpenChanges(id base.GroupID, afterIndex uint64) (base.Source, error) {
 	state, err := p.findView(id)

@@ -61,12 +61,19 @@ type Chain struct {
 type pieceTotals struct {
 	pieceCount         int
 	recordCount, bytes int64
+	// isLowerBound is set if an earlier coordinator added pieces of unknown size.
+	isLowerBound bool
 }
 
 func (t *pieceTotals) addPieces(pieces []repository.Piece) {
 	for _, piece := range pieces {
 		t.pieceCount, t.recordCount, t.bytes = t.pieceCount+1, t.recordCount+piece.RecordCount, t.bytes+piece.LogicalBytes
 	}
+}
+
+func (t *pieceTotals) subtractTotals(merged pieceTotals) {
+	t.pieceCount, t.recordCount, t.bytes = max(t.pieceCount-merged.pieceCount, 0), max(t.recordCount-merged.recordCount, 0), max(t.bytes-merged.bytes, 0)
+	t.isLowerBound = t.isLowerBound && !merged.isLowerBound
 }
 
 // estimateLiveBytes assumes that each changed record replaces one of the mean size, and that the
@@ -150,7 +157,8 @@ func (s *chainSet) planMerge(index int) (planned export.Range, urgency float64) 
 		return planned, 1
 	case unmerged.pieceCount+chain.MergeCount == 0:
 		return planned, 0
-	case chainBytes > maxShortChainBytes && (chain.mayBeTooLarge(planned.Shard, unmerged) || chain.mayHaveLostLargeRecords(planned.Shard, unmerged, s.now.Wall)):
+	case chainBytes <= maxShortChainBytes && unmerged.isLowerBound, // Only a merge shows whether the chain is short.
+		chainBytes > maxShortChainBytes && (chain.mayBeTooLarge(planned.Shard, unmerged) || chain.mayHaveLostLargeRecords(planned.Shard, unmerged, s.now.Wall)):
 		planned.MaxBaseBytes = int64(float64(chainBytes) / rebaseRatio)
 		return planned, 1
 	case unmerged.pieceCount == 0:
@@ -200,7 +208,7 @@ func (s *chainSet) listAfterIndexes(extension *chainExtension) []uint64 {
 	indexes := slices.Clone(s.catalog.DecidedIndexes)
 	for index := range indexes {
 		chain, shard := &s.catalog.Chains[index], &s.shards[index]
-		isShort := !chain.InheritsBase && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes
+		isShort := !chain.InheritsBase && !shard.unmerged.isLowerBound && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes
 		if !shard.isMerging && isShort && chain.mayBeTooLarge(base.ShardID(index+1), shard.unmerged) {
 			indexes[index] = 0
 		}
@@ -260,8 +268,7 @@ func (s *chainSet) extendChains(extension *chainExtension) (uploadedBytes int64)
 				mergeIndex = job.Ranges[position].MinIndex // The next merge must contain the piece that overlaps this one.
 			}
 			c.Chains[index].addMerge(&result, mergeIndex, s.now.Wall)
-			unmerged, merged := &s.shards[index].unmerged, job.merged[position]
-			*unmerged = pieceTotals{max(unmerged.pieceCount-merged.pieceCount, 0), max(unmerged.recordCount-merged.recordCount, 0), max(unmerged.bytes-merged.bytes, 0)}
+			s.shards[index].unmerged.subtractTotals(job.merged[position])
 			if job.IsUrgent {
 				changes = append(changes, result.Shard)
 			}

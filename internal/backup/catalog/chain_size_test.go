@@ -29,3 +29,25 @@ func TestFewDeletionsMeasureOnlyAShardWithLargeRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestNewCoordinatorDoesNotTakeAGrownChainForAShortOne(t *testing.T) {
+	c := newDefaultCluster(t, workloadModel{initialBytes: 1000, overwriteRate: 1000, hotBytes: 1000})
+	c.updateSettings(func(settings *Settings) { settings.RecoveryInterval, settings.Interval = 0, 0 })
+	c.takeSnapshot()
+	c.intercept = interceptAll[Merge]
+	c.workload = workloadModel{initialBytes: 1000, insertRate: 1e6}
+	c.runFor(time.Second)
+	c.takeSnapshot()
+	c.workload = workloadModel{initialBytes: c.getLiveBytes(), overwriteRate: 1000, hotBytes: 1000}
+	c.replaceManager()
+	for range 6 {
+		c.runFor(time.Second)
+		c.takeSnapshot()
+		cuts := c.listCuts()
+		for _, shard := range cuts[len(cuts)-1].Shards {
+			if shard.AfterIndex == 0 {
+				t.Fatalf("cut %d uploaded shard %d in full, expected an increment", len(cuts), shard.ID)
+			}
+		}
+	}
+}

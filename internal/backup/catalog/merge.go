@@ -261,7 +261,7 @@ func (s *chainSet) recoverMerges() {
 	s.shards = make([]shardState, len(c.Chains))
 	for index, chain := range c.Chains {
 		if c.DecidedIndexes[index] > chain.MergeIndex {
-			s.shards[index].unmerged.pieceCount = 1 // The exact totals only bring a merge forward.
+			s.shards[index].unmerged = pieceTotals{pieceCount: 1, isLowerBound: true}
 		}
 	}
 	for _, finished := range s.catalog.Merges {

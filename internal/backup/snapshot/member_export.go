@@ -172,6 +172,11 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	for _, result := range results {
+		if result.AfterIndex == 0 { // A chain starts here, before followChangeFloors can know of it.
+			s.config.Engine.InitializeChangeFloor(base.NewGroupID(request.Generation, result.ID), result.AppliedIndex)
+		}
+	}
 	return results, err
 }
 

@@ -37,6 +37,8 @@ const (
 	mergeCallTimeout  = 3 * time.Second
 	// floorInterval is how often a node asks which of its changes the next merges need.
 	floorInterval = 30 * time.Second
+	// firstFloorInterval applies until a node has its first answer, because floors are not stored.
+	firstFloorInterval = time.Second
 )
 
 var (
@@ -178,16 +180,20 @@ func callNode[Request, Response any](ctx context.Context, s *Service, method tra
 // followChangeFloors makes every replica of this node retain the changes that are not merged yet, so
 // that any of them can take over. The engine's own retention covers a missed update.
 func (s *Service) followChangeFloors() {
-	for syncutil.Sleep(s.ctx, floorInterval/2+rand.N(floorInterval)) == nil {
+	for interval := firstFloorInterval; syncutil.Sleep(s.ctx, interval/2+rand.N(interval)) == nil; {
 		var groups []base.GroupID
 		for _, replica := range s.config.Host.ListReplicas() {
 			groups = append(groups, replica.Group)
+		}
+		if len(groups) == 0 {
+			continue
 		}
 		coordinatorID, _ := s.config.Member.GetTopology().GetCoordinator()
 		floors, err := callNode(s.ctx, s, floorsMethod, coordinatorID, groups)
 		if err != nil || len(floors) != len(groups) {
 			continue
 		}
+		interval = floorInterval
 		for index, group := range groups {
 			if floors[index] == 0 {
 				s.config.Engine.ClearChangeFloor(group)

@@ -17,18 +17,30 @@ import (
 
 const (
 	ownershipPollInterval = 50 * time.Millisecond
+	ownershipWaitTimeout  = 350 * time.Millisecond
 	ownershipCallTimeout  = 500 * time.Millisecond
 )
 
 // ownershipMethod takes the number of a scope, and returns whether the callee knows that the cluster has held its incarnation.
 var ownershipMethod = transport.Method[int64, bool]{Name: "incarnation.is_owner"}
 
-// Listen answers the calls of FollowOwnership.
+// Listen answers the calls of FollowOwnership. It delays a negative answer, so that the caller learns of the first claim at once.
 func Listen(node *system.Node) {
-	system.HandleFromMember(node.Transport, ownershipMethod, func(_ context.Context, scopeNumber int64) (bool, error) {
-		current := node.GetTopology()
-		return current != nil && witness.GetScope(current).GetNumber() == scopeNumber && node.Witness.HasHeldIncarnation(current), nil
+	system.HandleFromMember(node.Transport, ownershipMethod, func(ctx context.Context, scopeNumber int64) (bool, error) {
+		if changed := node.Witness.GetOwnershipChanges(); !ownsScope(node, scopeNumber) {
+			select {
+			case <-changed:
+			case <-time.After(ownershipWaitTimeout):
+			case <-ctx.Done():
+			}
+		}
+		return ownsScope(node, scopeNumber), nil
 	})
+}
+
+func ownsScope(node *system.Node, scopeNumber int64) bool {
+	current := node.GetTopology()
+	return current != nil && witness.GetScope(current).GetNumber() == scopeNumber && node.Witness.HasHeldIncarnation(current)
 }
 
 // FollowOwnership asks its peers while node does not know that the cluster has held the

@@ -110,6 +110,7 @@ func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 				}
 				w.beginBatch()
 			}
+			w.EntryIndex = task.entries[task.executedCount].index
 			replyBytes, err := task.executeEntry(w.hosted.machine, w)
 			if err != nil {
 				return err

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -83,14 +84,21 @@ type Client struct {
 	// quietClaim is the incarnation of the last observation that found no holder.
 	quietClaim atomic.Pointer[Claim]
 	// ownedScope is the argument of the last SetOwnedScope.
-	ownedScope atomic.Pointer[Scope]
+	ownedScope       atomic.Pointer[Scope]
+	ownershipChanges syncutil.Notifier
 }
 
 type objectKey struct{ location, name string }
 
 // SetOwnedScope records that the cluster of this process has held the incarnation of scope since the process
 // started, or has observed that it may take it.
-func (c *Client) SetOwnedScope(scope Scope) { c.ownedScope.Store(&scope) }
+func (c *Client) SetOwnedScope(scope Scope) {
+	c.ownedScope.Store(&scope)
+	c.ownershipChanges.Notify()
+}
+
+// GetOwnershipChanges returns a channel that the next SetOwnedScope closes.
+func (c *Client) GetOwnershipChanges() <-chan struct{} { return c.ownershipChanges.Changes() }
 
 // HasHeldIncarnation reports whether SetOwnedScope was last called with the scope of current.
 func (c *Client) HasHeldIncarnation(current *topology.Topology) bool {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -64,13 +66,19 @@ After any failure or Ctrl-C before the switch, the cluster keeps its previous co
 }
 
 func runRestore(command *cobra.Command, options restoreOptions) error {
-	request, err := options.buildRequest(command)
+	request, err := options.buildRequest()
 	if err != nil {
 		return err
 	}
 	client, err := options.admin.newClient()
 	if err != nil {
 		return err
+	}
+	if len(options.repository.keyFiles.PublicKeyFiles) > 0 {
+		request, err = options.pinSignedSource(command, client, request)
+		if err != nil {
+			return err
+		}
 	}
 	if _, isTerminal := getTerminal(command.InOrStdin()); isTerminal && request.Replace && !request.DryRun && !options.isConfirmed {
 		request, err = confirmRestore(command, client, request)
@@ -100,12 +108,17 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 	}
 	display.Printf("restore %d: snapshot %s, cut at %s, into %d shards on %d nodes",
 		operation.ID, operation.SnapshotID, operation.CutTime.Format(time.RFC3339), operation.ShardCount, operation.NodeCount)
-	for _, warning := range operation.Warnings {
-		display.Printf("warning: %s", warning)
+	printedCount := 0
+	printNewWarnings := func() {
+		for ; printedCount < len(operation.Warnings); printedCount++ {
+			display.Printf("warning: %s", operation.Warnings[printedCount])
+		}
 	}
+	printNewWarnings()
 	operation, err = restore.Wait(ctx, client, operation, func(operation restore.Operation) {
 		display.Update("%s: staged %d%% (%s over all replicas)", operation.State, operation.StagedPercent, formatBytes(operation.StagedBytes))
 	})
+	printNewWarnings()
 	if display.Finish(); err != nil {
 		return err
 	}
@@ -114,7 +127,7 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 	return err
 }
 
-func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Request, err error) {
+func (o restoreOptions) buildRequest() (request restore.Request, err error) {
 	request = o.request
 	if !slices.Contains([]restore.SafetyMode{restore.SafetyAuto, restore.SafetyAlways, restore.SafetyNever}, request.SafetySnapshot) {
 		return request, newUsageError("--safety-snapshot is %q, expected auto, always or never", request.SafetySnapshot)
@@ -128,13 +141,28 @@ func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Re
 			return request, usageError{err}
 		}
 	}
-	if len(o.repository.keyFiles.PublicKeyFiles) > 0 {
-		err = o.repository.withRepository(command, func(source *repository.Repository) error {
-			manifest, err := repository.NewSelector(source).ResolveRestoreSource(command.Context(), request.SnapshotID, request.SourceCluster)
-			request.SnapshotID, request.ManifestHash, request.SkipsSignatureCheck = manifest.ID, manifest.GetLink().Hash, true
-			return err
-		})
+	return request, nil
+}
+
+// pinSignedSource returns request with its source fixed to a manifest that one of the public keys has signed.
+func (o restoreOptions) pinSignedSource(command *cobra.Command, client *admin.Client, request restore.Request) (restore.Request, error) {
+	keys, err := o.repository.keyFiles.Load()
+	if err != nil {
+		return request, err
 	}
+	status, err := getClusterStatus(command.Context(), client)
+	if err != nil {
+		return request, err
+	}
+	if status.ClusterVersion.Supports(base.FeatureRestoreChecks) {
+		request.PublicKeys = restore.FormatPublicKeys(keys.PublicKeys)
+	}
+	o.repository.location = cmp.Or(o.repository.location, status.Repository)
+	err = o.repository.withRepository(command, func(source *repository.Repository) error {
+		manifest, err := repository.NewSelector(source).ResolveRestoreSource(command.Context(), request.SnapshotID, request.SourceCluster)
+		request.SnapshotID, request.ManifestHash, request.SkipsSignatureCheck = manifest.ID, manifest.GetLink().Hash, true
+		return err
+	})
 	return request, err
 }
 

@@ -44,6 +44,10 @@ const (
 	// FeatureRestoreSpace is the usable disk space in the answer to the shard query of a restore.
 	FeatureRestoreSpace Feature = 4
 
+	// FeatureRestoreChecks is the public keys in the request for a restore, the statement hash and the full check of a
+	// checkpoint in the request to a staging node, and the damaged objects in its answer.
+	FeatureRestoreChecks Feature = 5
+
 	// FeatureCheckpoints is the local checkpoints, their setting, and the databases that a restore clones from them.
 	FeatureCheckpoints Feature = 4
 )

@@ -21,10 +21,13 @@ const (
 // ErrTimeInGap means that the writes between a time and the cut before it are in no cut up to that time.
 var ErrTimeInGap = errors.New("the time is in a gap of the recovery points")
 
-// ResolveRestoreSource is Resolve, except that it refuses a time at which a recovery point was due and is missing,
-// or at which a restore had replaced the data of the cut before it.
+// ResolveRestoreSource is Resolve, except that it refuses a FAILED or damaged cut, and a time at which a recovery point
+// was due and is missing, or at which a restore had replaced the data of the cut before it.
 func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
 	manifest, err := s.Resolve(ctx, selector, sourceCluster)
+	if err == nil {
+		err = s.checkNotDamaged(ctx, manifest)
+	}
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // Resolve has checked it.
 	if err != nil || !isTime {
@@ -53,6 +56,19 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 	}
 	return Manifest{}, fmt.Errorf("resolve %s: %w: the last cut before it is %s, which is %v older, and %s; restore a cut by its id",
 		selector, ErrTimeInGap, manifest.ID, limit.Sub(manifest.CutTime).Round(time.Second), later)
+}
+
+// checkNotDamaged fails if the repository records damage of cut: in a failure record if it is a snapshot, and
+// otherwise in Statement.DamagedPoints.
+func (s Selector) checkNotDamaged(ctx context.Context, cut Manifest) error {
+	if _, err := s.repository.readSnapshotManifest(ctx, cut.ID); !IsDamage(err) {
+		return err
+	}
+	head, err := cutSearch{repository: s.repository, limit: cut.CutTime}.readHead(ctx, cut.GetSeries())
+	if err != nil {
+		return err
+	}
+	return CheckPointIntact(cut, head.DamagedPoints)
 }
 
 // checkNotReplaced fails if the last restore up to limit replaced the data of selected with that of another cut.

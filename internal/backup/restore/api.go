@@ -68,6 +68,9 @@ type Request struct {
 	SafetySnapshot SafetyMode `json:"safety_snapshot,omitempty"`
 	// SkipsSignatureCheck lets a cluster that signs its snapshots restore one without its signature.
 	SkipsSignatureCheck bool `json:"skip_signature_check,omitempty"`
+	// PublicKeys has the keys with which the client has checked the manifest of ManifestHash, in the form of
+	// FormatPublicKeys. It needs base.FeatureRestoreChecks.
+	PublicKeys string `json:"public_keys,omitempty"`
 	// AllowsPartial permits a PARTIAL cut.
 	AllowsPartial bool `json:"allow_partial,omitempty"`
 }

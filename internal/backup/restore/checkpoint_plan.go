@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -19,6 +20,21 @@ func (c *Coordinator) findCheckpointTarget(ctx context.Context, request Request,
 		return nil, err
 	}
 	return new(newCheckpointTarget(manifest)), nil
+}
+
+// findStatementHash returns StageRequest.StatementHash, or zero if the statement of manifest has expired or is not authentic.
+func (c *Coordinator) findStatementHash(ctx context.Context, manifest repository.Manifest) repository.Hash {
+	if !c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks) {
+		return repository.Hash{}
+	}
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	hash, err := c.Snapshots.ReadStatementHash(ctx, manifest)
+	if err != nil && !errors.Is(err, repository.ErrNotFound) {
+		c.Logger.Warn("the restore uses no checkpoint from before the last base of a shard", "snapshot", manifest.ID, "error", err)
+		c.Snapshots.ReportReadFailure(ctx, err)
+	}
+	return hash
 }
 
 // listCheckpointHolders returns the nodes with a checkpoint of shard i+1 at index i, its current replicas first.

@@ -60,6 +60,7 @@ func (s engineStorage) ListCheckpointShards(target CheckpointTarget) (shards []b
 // checkpointSource reads shards of a cut from a local checkpoint and the increments since. It is safe for concurrent use.
 type checkpointSource struct {
 	service  *Service
+	job      *stagingJob
 	snapshot *contents.Snapshot
 	// reader is nil if deltas is empty.
 	reader *storage.CheckpointReader
@@ -68,13 +69,14 @@ type checkpointSource struct {
 	silentNodes sync.Map
 }
 
-// openCheckpointSource opens the best checkpoint for request, if there is one, and makes it answer the
+// openCheckpointSource opens the best checkpoint for the job, if there is one, and makes it answer the
 // queries of snapshot and of other nodes. The caller closes the reader.
-func (s *Service) openCheckpointSource(ctx context.Context, snapshot *contents.Snapshot, request StageRequest) *checkpointSource {
-	source := &checkpointSource{service: s, snapshot: snapshot}
+func (j *stagingJob) openCheckpointSource(ctx context.Context, snapshot *contents.Snapshot) *checkpointSource {
+	s := j.service
+	source := &checkpointSource{service: s, job: j, snapshot: snapshot}
 	candidates := newCheckpointTarget(snapshot.Manifest).selectCheckpoints(s.Engine)
 	for source.reader == nil {
-		checkpoint, deltas := selectBestCheckpoint(ctx, snapshot, candidates, request.Shards)
+		checkpoint, deltas := j.selectBestCheckpoint(ctx, snapshot, candidates)
 		if checkpoint == nil {
 			break
 		}
@@ -95,35 +97,36 @@ func (s *Service) openCheckpointSource(ctx context.Context, snapshot *contents.S
 
 // selectBestCheckpoint returns the newest of the candidates that serve most shards, or nil. It tries two from before the
 // time of the cut, because this node's clock may be behind.
-func selectBestCheckpoint(ctx context.Context, snapshot *contents.Snapshot, candidates []*storage.Checkpoint, shards []AssignedShard) (best *storage.Checkpoint, bestDeltas map[base.ShardID]*contents.Delta) {
+func (j *stagingJob) selectBestCheckpoint(ctx context.Context, snapshot *contents.Snapshot, candidates []*storage.Checkpoint) (best *storage.Checkpoint, bestDeltas map[base.ShardID]*contents.Delta) {
 	earlierCount := 0
 	for _, checkpoint := range slices.Backward(candidates) {
-		if deltas := findDeltas(ctx, snapshot, checkpoint, shards); len(deltas) > len(bestDeltas) {
+		if deltas := j.findDeltas(ctx, snapshot, checkpoint); len(deltas) > len(bestDeltas) {
 			best, bestDeltas = checkpoint, deltas
 		}
 		if checkpoint.Time.Before(snapshot.Manifest.CutTime) {
 			earlierCount++
 		}
-		if len(bestDeltas) == len(shards) || earlierCount == 2 {
+		if len(bestDeltas) == len(j.request.Shards) || earlierCount == 2 {
 			break
 		}
 	}
 	return best, bestDeltas
 }
 
-// findDeltas leaves out the shards whose chains are unreadable. Staging them in another way reports that.
-func findDeltas(ctx context.Context, snapshot *contents.Snapshot, checkpoint *storage.Checkpoint, shards []AssignedShard) map[base.ShardID]*contents.Delta {
+// findDeltas leaves out the shards whose chains are unreadable.
+func (j *stagingJob) findDeltas(ctx context.Context, snapshot *contents.Snapshot, checkpoint *storage.Checkpoint) map[base.ShardID]*contents.Delta {
 	var mutex sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(deltaParallelism)
 	deltas := map[base.ShardID]*contents.Delta{}
-	for _, shard := range shards {
+	for _, shard := range j.request.Shards {
 		position, isFound := checkpoint.Shards[shard.ID]
 		if !isFound {
 			continue
 		}
 		reads.Go(func() error {
 			delta, err := snapshot.FindDelta(ctx, shard.ID, position.Index, position.Term)
+			j.recordDamage(err)
 			if delta != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -132,7 +135,9 @@ func findDeltas(ctx context.Context, snapshot *contents.Snapshot, checkpoint *st
 			return err
 		})
 	}
-	_ = reads.Wait()
+	if err := reads.Wait(); err != nil && ctx.Err() == nil {
+		j.service.Logger.Warn("a checkpoint cannot serve some shards", "checkpoint", checkpoint.Number, "error", err.Error())
+	}
 	return deltas
 }
 
@@ -188,5 +193,7 @@ func (s *Service) handleCutQuery(ctx context.Context, request cutQuery) ([]conte
 	if delta == nil {
 		return nil, errNoCheckpoint
 	}
-	return delta.AnswerQuery(ctx, request.Query)
+	records, err := delta.AnswerQuery(ctx, request.Query)
+	source.job.recordDamage(err) // The caller tries the next source after any error.
+	return records, err
 }

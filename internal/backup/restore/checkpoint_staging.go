@@ -26,14 +26,14 @@ const (
 )
 
 // cloneCheckpoint stages as many of the job's shards as it can from a local checkpoint, and returns the updated storedGroups.
-// No problem of a checkpoint is an error, because each shard has other sources.
+// No problem of a checkpoint is an error, because each shard has other sources. The coordinator judges damage in the repository.
 func (j *stagingJob) cloneCheckpoint(ctx context.Context, snapshot *contents.Snapshot, storedGroups []base.GroupID) ([]base.GroupID, error) {
 	j.engineMutex.RLock()
 	defer j.engineMutex.RUnlock()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	j.checkpoint = j.service.openCheckpointSource(ctx, snapshot, j.request)
+	j.checkpoint = j.openCheckpointSource(ctx, snapshot)
 	grantedIDs, err := j.exchangeGrantedIDs(ctx, snapshot)
 	if err != nil {
 		return nil, err
@@ -105,6 +105,7 @@ func (j *stagingJob) writePatches(ctx context.Context, shards []base.ShardID, gr
 			patch := j.checkpoint.reader.NewPatch(base.NewGroupID(j.request.Generation, shard))
 			if err := j.writePatch(ctx, shard, grantedIDs[shard], patch); err != nil {
 				patch.Discard()
+				j.recordDamage(err)
 				return err
 			}
 			mutex.Lock()

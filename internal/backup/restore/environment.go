@@ -76,7 +76,7 @@ type Store interface {
 // Snapshots is the part of *snapshot.Service that a Core uses.
 type Snapshots interface {
 	CreatePoint(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
-	RecordRestore(ctx context.Context, restore snapshot.RestoreRecord) error
+	RecordRestore(ctx context.Context, restore snapshot.RestoreRecord) (warning string, err error)
 	SetStagedRestore(ctx context.Context, restore snapshot.StagedRestore) error
 	UploadStagedShards(ctx context.Context, generation base.Generation, node base.NodeID, shards []base.ShardID) (isDone bool, err error)
 	CheckLatestCut(ctx context.Context)
@@ -88,6 +88,8 @@ type Snapshots interface {
 	AdoptRecipients(ctx context.Context, recipients []string) error
 	CheckProtection(ctx context.Context, isEncrypted bool) error
 	IsOwnCut(ctx context.Context, location string, manifest repository.Manifest) (bool, error)
+	CheckRestoreSource(ctx context.Context, location, id string, cutTime time.Time) error
+	ReadStatementHash(ctx context.Context, cut repository.Manifest) (repository.Hash, error)
 	GetStatus(ctx context.Context) (snapshot.Status, error)
 	GetSettings(ctx context.Context) (catalog.Settings, error)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -89,7 +88,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if err := c.setHold(ctx, *operation, true); err != nil {
 			return fmt.Errorf("protect snapshot %s from deletion: %w", operation.SnapshotID, err)
 		}
-		operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout, planned.Revision)
+		operation.Progress, err = c.stageShards(ctx, *operation, planned)
 		if lost, isLost := errors.AsType[lostNodeError](err); isLost {
 			err = c.replanStaging(ctx, operation, planned, lost)
 			if err == nil {
@@ -111,6 +110,9 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			return err
 		}
 		if err := c.prepareSafetySnapshot(ctx, *operation); err != nil {
+			return err
+		}
+		if err := c.checkSource(ctx, operation.Plan); err != nil {
 			return err
 		}
 		operation.State, operation.FenceTime = StateFencing, c.GetWallTime()
@@ -141,10 +143,10 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			return found.isEveryShardSeen() && found.isEveryNodeTried()
 		})
 		operation.State, operation.EndTime, operation.UnservedShardCount = StateComplete, c.GetWallTime(), len(found.listUnseenShards())
-		err := c.Snapshots.RecordRestore(ctx, snapshot.RestoreRecord{
-			Source: repository.Link{ID: operation.SnapshotID, Hash: operation.ManifestHash}, CutTime: operation.CutTime,
-			Repository: operation.Repository, Generation: operation.Generation, User: operation.User, SwitchTime: operation.SwitchTime,
-		})
+		warning, err := c.Snapshots.RecordRestore(ctx, operation.describeRecord())
+		if warning != "" {
+			operation.Warnings = append(operation.Warnings, warning)
+		}
 		return errors.Join(ctx.Err(), err, c.setHold(ctx, *operation, false))
 
 	case StateRollingBack:
@@ -159,6 +161,11 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 	case StateComplete, StateFailed:
 	}
 	return nil
+}
+
+// checkSource refuses a cut that is known to be damaged. Checkpoints could still give its contents.
+func (c *Coordinator) checkSource(ctx context.Context, plan Plan) error {
+	return c.Snapshots.CheckRestoreSource(ctx, plan.Repository, plan.SnapshotID, plan.CutTime)
 }
 
 // setHold protects the operation's snapshot from deletion, or ends that. Only the cluster that took
@@ -238,6 +245,9 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 // switchGeneration records the decision. A node that was replaced or removed since staging is left
 // out of its shards, which package cluster then gives another replica.
 func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next Operation, staged topology.Layout) error {
+	if err := c.checkSource(ctx, next.Plan); err != nil {
+		return err
+	}
 	if len(next.Recipients) > 0 {
 		if err := c.Snapshots.AdoptRecipients(ctx, next.Recipients); err != nil {
 			return fmt.Errorf("keep the restored contents encrypted: %w", err)

@@ -14,6 +14,7 @@ func (j *stagingJob) openRepository(ctx context.Context) (*repository.Repository
 	if openDriver == nil {
 		openDriver = driver.OpenWithAccount
 	}
+	options.OnDamage = j.recordDamage
 	options.OpenDriver = func(ctx context.Context, location string, account *memory.Account) (driver.Driver, error) {
 		store, err := openDriver(ctx, location, account)
 		return countingDriver{store, j}, err

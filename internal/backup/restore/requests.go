@@ -36,6 +36,9 @@ func (r *Request) normalize(defaultRepository string) (err error) {
 	if r.SnapshotID == "" || len(r.RequestID) > maxRequestIDBytes {
 		return admin.Errorf(admin.ErrInvalid, "snapshot_id is required, and request_id is limited to %d bytes", maxRequestIDBytes)
 	}
+	if _, err := r.parsePublicKeys(); err != nil {
+		return admin.Errorf(admin.ErrInvalid, "%w", err)
+	}
 	r.Repository, err = repository.NormalizeRequestLocation(cmp.Or(r.Repository, defaultRepository))
 	if err != nil {
 		return admin.Errorf(admin.ErrInvalid, "%w", err)
@@ -98,7 +101,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		NodeCount:                  len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
 		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards), TransactionChecksum: planChecksum(manifest, isMarked, current.ClusterVersion),
 	}
-	if err := plan.checkRequest(request); err != nil {
+	if err := cmp.Or(c.checkSource(ctx, plan), plan.checkRequest(request)); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
 	if (Operation{Plan: plan, Request: request}).needsSalvage() {
@@ -120,7 +123,11 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	} else if err := c.fitLayout(ctx, layout, nodes, found.usableBytes, request.Repository, manifest); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
-	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}, nil
+	planned := storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}
+	if plan.UsesCheckpoints {
+		planned.StatementHash = c.findStatementHash(ctx, manifest)
+	}
+	return plan, planned, nil
 }
 
 func (p Plan) checkRequest(request Request) error {
@@ -146,6 +153,9 @@ func (c *Coordinator) HandlePlan(ctx context.Context, request Request) (Plan, er
 		return Plan{}, err
 	}
 	plan, _, err := c.planRestore(ctx, request)
+	if err != nil {
+		c.Snapshots.ReportReadFailure(ctx, err)
+	}
 	return plan, err
 }
 

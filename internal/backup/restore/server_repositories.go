@@ -22,10 +22,7 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 		if err != nil {
 			return manifest, err
 		}
-		keys.PublicKeys = slices.Concat(keys.PublicKeys, snapshot.ListTrustedKeys(&settings))
-		if signingKey := keys.GetSigningPublicKey(); signingKey != nil {
-			keys.PublicKeys = append(keys.PublicKeys, signingKey)
-		}
+		keys = snapshot.AddTrustedKeys(keys, &settings)
 	}
 	source, err := repository.Open(ctx, request.Repository, keys)
 	if err != nil {

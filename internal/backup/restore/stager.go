@@ -39,6 +39,8 @@ type StageRequest struct {
 	// UsesCheckpoints is that of the Plan. The job then waits for GrantedIDs, the listed ids whose homes are Shards.
 	UsesCheckpoints bool    `json:",omitempty"`
 	GrantedIDs      *IDList `json:",omitempty"`
+	// StatementHash is that of contents.Snapshot.SetStatementHash. It needs base.FeatureRestoreChecks.
+	StatementHash repository.Hash `json:",omitzero"`
 }
 
 // StagingCounts measures what a node has staged. KeyCount and UncountedShardCount cover only the shards without a Source.
@@ -57,6 +59,9 @@ type StageResponse struct {
 	GrantedIDs *IDList `json:",omitempty"`
 	// IsWaiting is set while the job only waits for its sources.
 	IsWaiting bool `json:",omitempty"`
+	// DamagedPaths lists the objects of the repository whose damage the job has worked around. It only grows, and
+	// needs base.FeatureRestoreChecks.
+	DamagedPaths []string `json:",omitempty"`
 	// Failure is final for the operation. If it is permanent, the staged shards are not worth keeping.
 	Failure            string `json:",omitempty"`
 	IsFailurePermanent bool   `json:",omitempty"`

@@ -57,9 +57,10 @@ func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
 	return shardsByNode
 }
 
-// stageShards returns once every node of layout has durably staged all of its shards. A node that
+// stageShards returns once every node of planned has durably staged all of its shards. A node that
 // missed one could not be told apart from a node that is still writing it after the switch.
-func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout, revision int) (Progress, error) {
+func (c *Coordinator) stageShards(ctx context.Context, operation Operation, planned storedPlacement) (Progress, error) {
+	layout := planned.Layout
 	if err := c.announceStaging(ctx, operation); err != nil {
 		return Progress{}, err
 	}
@@ -71,11 +72,14 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
 		request := StageRequest{
 			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
-			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: revision,
-			TransactionChecksum: operation.TransactionChecksum, UsesCheckpoints: operation.UsesCheckpoints,
+			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: planned.Revision,
+			TransactionChecksum: operation.TransactionChecksum, UsesCheckpoints: operation.UsesCheckpoints, StatementHash: planned.StatementHash,
 		}
 		var staged StageResponse
 		err := c.followStaging(ctx, node, request, grants, func(response StageResponse) {
+			if paths := response.DamagedPaths; !slices.Equal(paths, staged.DamagedPaths) {
+				c.Snapshots.ReportReadFailure(ctx, fmt.Errorf("node %d has found damage in %v", node, paths))
+			}
 			staged = response
 			c.uploadBases(ctx, operation, node, staged)
 			mutex.Lock()

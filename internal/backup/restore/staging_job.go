@@ -42,6 +42,14 @@ type sourceError struct{ error }
 
 func (e sourceError) Unwrap() error { return e.error }
 
+// markTransientError makes retryRead repeat a read of the repository, unless err is nil or is a verdict on the cut.
+func markTransientError(err error) error {
+	if err == nil || repository.IsDamage(err) || errors.Is(err, repository.ErrFailed) || errors.Is(err, repository.ErrBadSignature) {
+		return err
+	}
+	return sourceError{err}
+}
+
 // stagingJob stages one node's shards of one operation. Each shard is installed atomically, so a
 // restarted node continues with the shards that it lacks.
 type stagingJob struct {
@@ -69,8 +77,9 @@ type stagingJob struct {
 	activeCount, waitingCount int
 	diskBytes                 map[base.ShardID]int64
 
-	// finishedShards is that of StageResponse, and only grows.
+	// finishedShards and damagedPaths are those of StageResponse, and only grow.
 	finishedShards []base.ShardID
+	damagedPaths   []string
 	// err and isCancelled are valid once done is closed.
 	done        chan struct{}
 	err         error
@@ -85,11 +94,15 @@ func (j *stagingJob) run(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = source.Close() }()
-	// The coordinator has checked the signature. The hash makes every node stage those contents.
-	snapshot, err := contents.OpenLink(ctx, source.WithReaderCaches(j.service.MemoryBytes/4), repository.Link{ID: j.request.SnapshotID, Hash: j.request.ManifestHash})
-	if err != nil {
+	// The coordinator has checked the signature. The hashes make every node stage those contents.
+	var snapshot *contents.Snapshot
+	if err := j.retryRead(ctx, 0, func() (err error) {
+		snapshot, err = contents.OpenLink(ctx, source.WithReaderCaches(j.service.MemoryBytes/4), repository.Link{ID: j.request.SnapshotID, Hash: j.request.ManifestHash})
+		return markTransientError(err)
+	}); err != nil {
 		return fmt.Errorf("read repository %s: %w", j.request.Repository, err)
 	}
+	snapshot.SetStatementHash(j.request.StatementHash)
 	storedGroups, err := j.listStagedGroups(ctx)
 	if err == nil && j.request.UsesCheckpoints {
 		storedGroups, err = j.cloneCheckpoint(ctx, snapshot, storedGroups)
@@ -101,8 +114,12 @@ func (j *stagingJob) run(ctx context.Context) error {
 	for _, shard := range j.request.Shards {
 		shardsBySource[shard.Source] = append(shardsBySource[shard.Source], shard)
 	}
-	chain, shardBytes, err := findLargestChain(ctx, snapshot, shardsBySource[0], j.request.ShardCount)
-	if err != nil {
+	var chain []repository.Piece
+	var shardBytes int64
+	if err := j.retryRead(ctx, 0, func() (err error) {
+		chain, shardBytes, err = findLargestChain(ctx, snapshot, shardsBySource[0], j.request.ShardCount)
+		return markTransientError(err)
+	}); err != nil {
 		return err
 	}
 	memoryBytes, isS3 := j.service.MemoryBytes*3/4, driver.IsS3(j.request.Repository)
@@ -183,7 +200,7 @@ func (j *stagingJob) stageShard(ctx context.Context, assigned AssignedShard, isS
 	return j.retryRead(ctx, assigned.ID, func() error { return shard.runAttempt(func() error { return shard.readRepository(ctx) }) })
 }
 
-// retryRead repeats read, which concerns the shard id, after a sourceError that may pass.
+// retryRead repeats read, which concerns the shard id or with 0 the whole cut, after a sourceError that may pass.
 func (j *stagingJob) retryRead(ctx context.Context, id base.ShardID, read func() error) error {
 	for delay := retryDelay; ; delay *= 2 {
 		err := read()
@@ -192,7 +209,7 @@ func (j *stagingJob) retryRead(ctx context.Context, id base.ShardID, read func()
 		if !isSourceErr || isFinal || delay > maxReadRetryDelay || syncutil.Sleep(ctx, delay) != nil {
 			return err
 		}
-		j.service.Logger.Warn("reading a shard again", "group", base.NewGroupID(j.request.Generation, id).String(), "error", err)
+		j.service.Logger.Warn("reading the repository again", "shard", id, "error", err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -71,6 +72,8 @@ type storedPlacement struct {
 	UnavailableShards []base.ShardID `json:"unavailable_shards"`
 	// Revision counts the changes of Layout since the operation started.
 	Revision int `json:"revision,omitempty"`
+	// StatementHash is that of StageRequest.
+	StatementHash repository.Hash `json:"statement_hash,omitzero"`
 	// nodes may receive shards. It is set only during planning.
 	nodes []*topology.Node
 }

@@ -26,6 +26,16 @@ func ListTrustedKeys(settings *catalog.Settings) (keys []ed25519.PublicKey) {
 	return keys
 }
 
+// AddTrustedKeys returns the options of a server with the keys that the source of a restore may have: those of
+// ListTrustedKeys, and the server's own.
+func AddTrustedKeys(options repository.Options, settings *catalog.Settings) repository.Options {
+	options.PublicKeys = slices.Concat(options.PublicKeys, ListTrustedKeys(settings))
+	if signingKey := options.GetSigningPublicKey(); signingKey != nil {
+		options.PublicKeys = append(options.PublicKeys, signingKey)
+	}
+	return options
+}
+
 // openVerifiedRepository returns a client that checks signatures, for records whose hashes the catalog
 // does not know. The caller closes it.
 func (c *coordinator) openVerifiedRepository(ctx context.Context, location string) (*repository.Repository, error) {

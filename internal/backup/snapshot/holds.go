@@ -101,15 +101,11 @@ func (c *coordinator) resolveCut(ctx context.Context, stored *catalog.Catalog, s
 
 // checkHeldPoint refuses a point that would become a COMPLETE snapshot that cannot be restored.
 func (c *coordinator) checkHeldPoint(ctx context.Context, header *catalog.Header, point repository.Manifest) error {
-	store, head, err := c.openStatement(ctx, header.GetTarget(), header.Head)
+	store, err := c.openRepository(ctx, header.Repository)
 	if err != nil {
 		return err
 	}
-	damaged := head.DamagedPoints
-	for _, event := range listUnpublishedEvents(header) {
-		damaged = append(damaged, event.Gaps...)
-	}
-	err = repository.CheckPointIntact(point, damaged)
+	err = checkPointIntact(header, point)
 	if err == nil {
 		err = c.checkCutObjects(ctx, store, point, nil)
 	}

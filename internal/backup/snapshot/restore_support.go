@@ -2,7 +2,9 @@ package snapshot
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -111,15 +113,23 @@ type RestoreRecord struct {
 	User       string
 	// SwitchTime is zero if release 0.2.0 has switched.
 	SwitchTime time.Time
+	// PublicKeys are those that the operator gave for Source. They count beside the cluster's own.
+	PublicKeys []ed25519.PublicKey
+	// AllowsUnsigned is set if the operator has waived the signature, and RequiresSignature if a client may have
+	// checked it with keys that are not in PublicKeys.
+	AllowsUnsigned, RequiresSignature bool
 }
 
 // RecordRestore adds a restore to the history in the repository, once for each generation. If the
 // source is of another cluster and this one still has the default policy and no snapshot of data of its own,
-// it takes over the source's.
-func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) error {
-	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Command, error) {
+// it takes over the source's. If that fails, warning says why.
+func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) (warning string, err error) {
+	_, err = runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Command, error) {
 		policy, err := c.readSourcePolicy(ctx, &restore)
 		c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)
+		if err != nil {
+			warning = fmt.Sprintf("the cluster keeps the default schedule and retention, because it cannot verify those of the restored one; see `stillpoint snapshot settings`: %v", err)
+		}
 		defer c.waitForPublication(ctx) // A later selection by time must see the restore.
 		return c.runOnce(ctx, fmt.Sprint(catalog.InternalRequestPrefix, "restore-", restore.Generation), func(now catalog.Clock, _ *catalog.Command) error {
 			c.manager.AddEvent(now, repository.Event{Kind: repository.EventRestore, User: restore.User, Time: restore.SwitchTime,
@@ -130,7 +140,7 @@ func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) erro
 			return nil
 		}, nil)
 	})
-	return err
+	return warning, err
 }
 
 // readSourcePolicy returns the policy that this cluster should take over, or nil.
@@ -145,7 +155,15 @@ func (c *coordinator) readSourcePolicy(ctx context.Context, restore *RestoreReco
 	}
 	ctx, cancel := context.WithTimeout(ctx, reclaimTimeout)
 	defer cancel()
-	source, err := repository.Open(ctx, restore.Repository, c.config.Keys)
+	keys := c.config.Keys
+	if !restore.AllowsUnsigned {
+		keys = AddTrustedKeys(keys, &header.Settings)
+		keys.PublicKeys = slices.Concat(keys.PublicKeys, restore.PublicKeys)
+	}
+	if restore.RequiresSignature && len(keys.PublicKeys) == 0 {
+		return nil, errors.New("the servers have no public key of that cluster")
+	}
+	source, err := repository.Open(ctx, restore.Repository, keys)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -45,7 +44,7 @@ func (s *Service) SetStagedRestore(ctx context.Context, restore StagedRestore) e
 // readParent returns the source of restore if this cluster's hold protects it, and otherwise nil.
 func (c *coordinator) readParent(ctx context.Context, restore StagedRestore) (*repository.Manifest, error) {
 	stored := c.getCatalog()
-	if !strings.HasPrefix(restore.Source.ID, stored.Series+"-") || !repository.IsSameLocation(restore.Repository, stored.Repository) {
+	if !isOwnSource(&stored.Header, restore.Repository, restore.Source.ID) {
 		return nil, nil
 	}
 	// The repository still lists a recovery point whose expiry was decided before the hold, and is not published yet.

@@ -58,6 +58,7 @@ func (m *modelCluster) patchCheckpoint(manifest repository.Manifest, checkpoint 
 	cut, err := OpenManifest(ctx, m.source, manifest)
 	mustSucceed(m.t, err)
 	cut.minSkippedBaseBytes = 0
+	cut.SetStatementHash(m.head.GetHash())
 	delta, err := cut.FindDelta(ctx, id, checkpoint.entry.AppliedIndex, checkpoint.entry.Term)
 	if mustSucceed(m.t, err); delta == nil {
 		return nil

@@ -37,10 +37,11 @@ func (s *Snapshot) extendPreviousChain(ctx context.Context, shard repository.Sha
 	previous, adopting := readShard(adoptionIndex-1), readShard(adoptionIndex)
 	// Each case also shows that the chains have one history. After a rollback, a base is uploaded after the last
 	// cut of the previous chain, and the increments start at that base.
+	isBaseAtPreviousEnd := newBase.AppliedIndex == previous.AppliedIndex && adopting.Term == previous.Term
 	switch {
 	case err != nil:
 		return nil, err
-	case newBase.AppliedIndex <= previous.AppliedIndex && isEarlierUpload(newBase.Pack.SnapshotID, points[adoptionIndex-1].ID):
+	case isBaseAtPreviousEnd || newBase.AppliedIndex <= previous.AppliedIndex && isEarlierUpload(newBase.Pack.SnapshotID, points[adoptionIndex-1].ID):
 		return slices.Concat(previous.Pieces, selectPiecesAfter(shard.Pieces, previous.AppliedIndex)), nil
 	case len(adopting.Pieces) > 1 && adopting.Pieces[1].AfterIndex == previous.AppliedIndex && previous.AppliedIndex < newBase.AppliedIndex:
 		return slices.Concat(previous.Pieces, adopting.Pieces[1:2], selectPiecesAfter(shard.Pieces, adopting.Pieces[1].AppliedIndex)), nil
@@ -55,13 +56,14 @@ func isEarlierUpload(id, otherID string) bool {
 	return err == nil && otherErr == nil && number < otherNumber
 }
 
-// listRecentPoints returns the recovery points of the cut's generation from maxBaseAge before it, and then the cut.
+// SetStatementHash lets FindDelta use the recovery points before the cut, which only hash authenticates. It is the result
+// of repository.Repository.ReadStatementHash. Call it before FindDelta.
+func (s *Snapshot) SetStatementHash(hash repository.Hash) { s.statementHash = hash }
+
+// listRecentPoints returns the authentic recovery points of the cut's generation from maxBaseAge before it, and then the cut.
 func (s *Snapshot) listRecentPoints(ctx context.Context) (points []repository.Manifest, err error) {
-	err = s.repository.VisitPoints(ctx, s.Manifest.GetSeries(), s.Manifest.CutTime.Add(-maxBaseAge), s.Manifest.CutTime, func(manifest repository.Manifest) error {
-		if manifest.Generation == s.Manifest.Generation && isEarlierUpload(manifest.ID, s.Manifest.ID) {
-			points = append(points, manifest)
-		}
-		return nil
-	})
+	if s.statementHash != (repository.Hash{}) {
+		points, err = s.repository.ListPrecedingPoints(ctx, s.Manifest, s.statementHash, s.Manifest.CutTime.Add(-maxBaseAge))
+	}
 	return append(points, s.Manifest), err
 }

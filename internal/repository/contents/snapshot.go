@@ -38,6 +38,8 @@ type Snapshot struct {
 	pendingStates      *repository.Cache[base.ShardID, *pendingState]
 	grantedIDs         lazyValue[[][]byte]
 	recentPoints       lazyValue[[]repository.Manifest]
+	// statementHash is zero unless SetStatementHash has set it.
+	statementHash repository.Hash
 	// These caches are nil without FollowCut. The keys of chainBatches are first shards, and the others the last pieces of chains.
 	chainBatches                   *repository.Cache[base.ShardID, []repository.Shard]
 	shardRecords, inheritedRecords *repository.Cache[repository.Piece, shardRecords]

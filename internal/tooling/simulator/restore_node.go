@@ -182,9 +182,16 @@ func (n restoreNode) CreateSafetySnapshot(ctx context.Context, requestID string,
 	return n.runSnapshotRequest(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
 }
 
-func (n restoreNode) RecordRestore(_ context.Context, restored snapshot.RestoreRecord) error {
+func (n restoreNode) RecordRestore(_ context.Context, restored snapshot.RestoreRecord) (warning string, err error) {
 	n.generations[restored.Generation].isRecorded = true
-	return nil
+	return "", nil
+}
+
+// CheckRestoreSource accepts every cut, because the simulated restores read all of their source.
+func (restoreNode) CheckRestoreSource(context.Context, string, string, time.Time) error { return nil }
+
+func (restoreNode) ReadStatementHash(context.Context, productionrepository.Manifest) (productionrepository.Hash, error) {
+	return productionrepository.Hash{}, nil
 }
 
 // SetStagedRestore does nothing, so each generation starts with a full copy. Package nodesim covers parents.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"time"
@@ -91,6 +92,11 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 	}
 	if isTime {
 		command.PrintErrf("reading %s, with cut_time %s\n", manifest.ID, manifest.CutTime.Format(time.RFC3339Nano))
+	}
+	if selector == repository.Latest {
+		if err := repository.NewSelector(source).CheckNotDiscarded(command.Context(), manifest); errors.Is(err, repository.ErrDiscarded) {
+			command.PrintErrf("stillpoint: warning: %v\n", err)
+		}
 	}
 	if f.sourceCluster != "" && manifest.ID != selector {
 		if ids, _ := source.ListClusters(command.Context(), f.sourceCluster); len(ids) > 1 {

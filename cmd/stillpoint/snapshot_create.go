@@ -58,7 +58,7 @@ Interrupting the command does not cancel the request; "snapshot cancel" does.`,
 func newSnapshotReporter(progress *progress) func(catalog.Outcome) {
 	reportedCount := 0
 	return func(outcome catalog.Outcome) {
-		for ; reportedCount < len(outcome.Attempts) && outcome.Attempts[reportedCount].State == catalog.StateFailed; reportedCount++ {
+		for ; reportedCount < len(outcome.Attempts) && outcome.Attempts[reportedCount].State.NeedsRetry(); reportedCount++ {
 			attempt := &outcome.Attempts[reportedCount]
 			progress.Printf("attempt %s failed in %s: %s", attempt.ID, attempt.Phase, attempt.Reason)
 		}

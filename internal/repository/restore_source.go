@@ -30,7 +30,10 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 	}
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // Resolve has checked it.
-	if err != nil || !isTime {
+	switch {
+	case err == nil && selector == Latest:
+		return manifest, s.CheckNotDiscarded(ctx, manifest)
+	case err != nil || !isTime:
 		return manifest, err
 	}
 	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(manifest.ID))

@@ -345,6 +345,16 @@ func (r *attemptRunner) cancelAttempt(detail string) {
 	}
 }
 
+// leaveDecidedAttempt ends the attempt, if it is decided, without a claim that its statement was not stored.
+func (r *attemptRunner) leaveDecidedAttempt(detail string) {
+	if r.isDecided() {
+		attempt := r.getAttempt()
+		attempt.Cause = barrier.CauseCanceled
+		attempt.Reason = truncateText(detail + "; the snapshot is complete if `snapshot list` shows it in the repository " + r.catalog.Repository)
+		r.finishAttempt(attempt, StateUnconfirmed)
+	}
+}
+
 func (r *attemptRunner) abortAttempt(failure barrier.Failure) {
 	if r.step == stepBarrier {
 		r.handleBarrierResult(r.coordinator.Abort(failure))
@@ -388,7 +398,7 @@ func (r *attemptRunner) endRun(attempt *Attempt) {
 	r.points.finishPointAttempt(attempt)
 	// Merges after a cut that only adopts others would call for another such cut, without end.
 	isOnlyAdoption := r.point != nil && len(r.adopted) > 0 && r.catalog.Settings.RecoveryInterval == 0
-	if attempt.State != StateFailed && !isOnlyAdoption {
+	if !attempt.State.NeedsRetry() && !isOnlyAdoption {
 		r.chains.planTime = 0
 	}
 	r.run = run{}

@@ -34,8 +34,8 @@ const (
 // State is the state of an attempt or a request.
 type State string
 
-// An attempt goes from RUNNING to FAILED, or through COMMITTING to COMPLETE. A COMMITTING one fails
-// only if its sequence ends, and a COMPLETE one only while the repository lacks its data.
+// An attempt goes from RUNNING to FAILED, or through COMMITTING to COMPLETE. A COMMITTING one fails or
+// is UNCONFIRMED only if its sequence ends, and a COMPLETE one fails only while the repository lacks its data.
 const (
 	StateRunning State = "RUNNING"
 	// StateCommitting means that the decision is recorded and the manifest may not be published yet.
@@ -44,7 +44,12 @@ const (
 	// StatePartial takes the place of StateComplete if the cut may have only a part of some transaction.
 	StatePartial State = "PARTIAL"
 	StateFailed  State = "FAILED"
+	// StateUnconfirmed means that the cluster left the series of a decided cut, which that series may or may not have.
+	StateUnconfirmed State = "UNCONFIRMED"
 )
+
+// NeedsRetry reports whether the attempt has ended without a cut that the cluster knows of.
+func (s State) NeedsRetry() bool { return s == StateFailed || s == StateUnconfirmed }
 
 // HasCut reports whether the attempt has published its cut.
 func (s State) HasCut() bool { return s == StateComplete || s == StatePartial }
@@ -147,6 +152,8 @@ type Snapshot struct {
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// IsPartial is that of the manifest.
 	IsPartial bool `json:"is_partial,omitempty"`
+	// IsKeptPoint marks a recovery point that a hold has made a snapshot.
+	IsKeptPoint bool `json:"is_kept_point,omitempty"`
 	// IsLegacy marks a snapshot that version 0.1 took.
 	IsLegacy bool `json:"is_legacy,omitempty"`
 	// IsDamaged keeps a snapshot from being the latest, and exempts it from retention. See also HasLostData.

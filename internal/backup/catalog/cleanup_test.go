@@ -104,7 +104,7 @@ func TestForkedClusterDeletesNothingAndStartsANewSeries(t *testing.T) {
 }
 
 func TestNewRepositoryEndsADecisionThatCannotBePublished(t *testing.T) {
-	for hasSequence, expected := range map[bool]string{true: "1:COMPLETE", false: "1:FAILED 2:COMPLETE"} {
+	for hasSequence, expected := range map[bool]string{true: "1:COMPLETE", false: "1:UNCONFIRMED 2:COMPLETE"} {
 		c := newTestCluster(t)
 		c.intercept = interceptAll[Publish]
 		c.run(c.manager.Submit(c.now, "request", 0))

@@ -113,7 +113,7 @@ func (m *Manager) KeepPoint(now Clock, point repository.Manifest, hold Hold, use
 		return nil, err
 	}
 	m.now = now
-	m.insertSnapshot(Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced, IsPartial: point.IsPartial()})
+	m.insertSnapshot(Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced, IsPartial: point.IsPartial(), IsKeptPoint: true})
 	m.addEvent(repository.Event{Kind: repository.EventSnapshot, Snapshot: point.GetLink(), CutTime: point.CutTime, Point: &point, User: user})
 	return m.AddUserHold(now, hold, user)
 }

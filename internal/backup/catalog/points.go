@@ -104,7 +104,7 @@ func (p *pointSchedule) finishPointAttempt(attempt *Attempt) {
 	switch {
 	case attempt.Cause == CauseCatchingUp:
 		p.pointAttemptCount = 0
-	case attempt.State != StateFailed && p.pointAttemptCount > 0: // With 0, the next period has begun.
+	case !attempt.State.NeedsRetry() && p.pointAttemptCount > 0: // With 0, the next period has begun.
 		p.pointAttemptCount = maxPointAttemptCount
 	}
 }

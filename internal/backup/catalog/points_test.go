@@ -178,3 +178,22 @@ func TestOutdatedPointIsReplacedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptPointDisplacesNoSnapshotFromRetention(t *testing.T) {
+	for _, retention := range []Retention{{KeepMonthly: 1}, {KeepLast: 2}} {
+		c := newDefaultCluster(t, overwrites)
+		c.updateSettings(func(settings *Settings) { settings.Interval = 0 })
+		c.runFor(11 * time.Second)
+		for range 2 {
+			c.takeSnapshot()
+			c.runFor(11 * time.Second)
+		}
+		cuts := c.listCuts()
+		for _, point := range []repository.Manifest{cuts[0].Manifest, cuts[len(cuts)-1].Manifest} {
+			c.run(c.manager.KeepPoint(c.now, point, Hold{ID: point.ID, Reason: "audit"}, "alice"))
+		}
+		if ids := c.stored.SelectExpired(retention); len(c.stored.Snapshots) != 4 || len(ids) > 0 {
+			t.Errorf("%+v expires %v of %d snapshots, expected none of 4", retention, ids, len(c.stored.Snapshots))
+		}
+	}
+}

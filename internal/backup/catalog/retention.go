@@ -46,9 +46,12 @@ func (c *Catalog) SelectExpired(retention Retention) []string {
 	for _, hold := range c.Holds {
 		isKept[hold.ID] = true
 	}
-	retention.markKept(candidates, isKept)
-	// Neither a PARTIAL cut, nor one of data that a restore was replacing, may displace the snapshots that an operator would restore.
-	retention.markKept(slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsPartial || c.hasReplacedData(snapshot) }), isKept)
+	// A kept point may displace no snapshot. Neither may a PARTIAL cut, or one of data that a restore was
+	// replacing, displace those that an operator would restore.
+	for _, selected := range [][]Snapshot{candidates, slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsKeptPoint })} {
+		retention.markKept(selected, isKept)
+		retention.markKept(slices.DeleteFunc(slices.Clone(selected), func(snapshot Snapshot) bool { return snapshot.IsPartial || c.hasReplacedData(snapshot) }), isKept)
+	}
 	for _, snapshot := range candidates {
 		if !isKept[snapshot.ID] {
 			ids = append(ids, snapshot.ID)

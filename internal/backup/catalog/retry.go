@@ -55,7 +55,7 @@ func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
 		}
 		r.nextStartTime = lastHoldStart + barrier.MinHoldInterval + holdIntervalMargin
 	}
-	if attempt.State != StateFailed {
+	if !attempt.State.NeedsRetry() {
 		r.delayCount = 0
 	}
 	if attempt.State.HasCut() || r.catalog.countPendingRequests() == 0 {

@@ -48,6 +48,9 @@ func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []
 		m.catalog.Window.CoveredTime = now.Wall
 	}
 	if location != m.catalog.Repository {
+		if !hasSequence {
+			m.attempts.leaveDecidedAttempt(reason)
+		}
 		m.catalog.Repository = location
 		m.attempts.cancelAttempt(reason)
 		m.chains.discardStagedGeneration()
@@ -81,7 +84,9 @@ func (m *Manager) SetOwnership(now Clock, ownership Ownership) []Action {
 	m.now, m.isObserving = now, ownership.IsObserving
 	if m.catalog.LossCount < ownership.LossCount {
 		m.catalog.LossCount = ownership.LossCount
-		m.sequence.forkSeries("another cluster with this id holds series " + m.catalog.Series)
+		reason := "another cluster with this id holds series " + m.catalog.Series
+		m.attempts.leaveDecidedAttempt(reason)
+		m.sequence.forkSeries(reason)
 	}
 	return m.Tick(now)
 }

@@ -49,3 +49,22 @@ func TestForkedClusterKeepsOnlyItsSettings(t *testing.T) {
 		t.Errorf("header = %+v, expected the schedule without a miss", c.stored.Header)
 	}
 }
+
+func TestDecidedAttemptOfALeftSeriesIsNotReportedAsFailed(t *testing.T) {
+	for name, leaveSeries := range map[string]func(*testCluster) []Action{
+		"other repository": func(c *testCluster) []Action { return c.manager.SetRepository(c.now, "/other", false) },
+		"lost incarnation": func(c *testCluster) []Action { return c.manager.SetOwnership(c.now, Ownership{LossCount: 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.takeSnapshot()
+			c.intercept = interceptAll[Publish]
+			c.run(c.manager.Submit(c.now, "request", 0))
+			c.runFor(5 * time.Second)
+			c.intercept = nil
+			c.run(leaveSeries(c), nil)
+			c.runFor(5 * time.Second)
+			c.expectOutcome("request", StateComplete, "2:UNCONFIRMED 3:COMPLETE")
+		})
+	}
+}

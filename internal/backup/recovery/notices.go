@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
@@ -99,7 +100,7 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 func (s *Service) writeNotice(ctx context.Context, location string, notice witness.Notice) error {
 	current := s.Member.GetTopology()
 	header, err := s.Snapshots.GetCatalogHeader(ctx)
-	isLeft := location == header.Repository && notice.ClusterID != header.Series
+	isLeft := notice.ClusterID != header.Series && repository.IsSameLocation(location, header.Repository)
 	isLeftoverOfFork := location == "" || !strings.HasPrefix(notice.ClusterID, current.ClusterID)
 	switch {
 	case err != nil || isLeft || isLeftoverOfFork:
@@ -129,7 +130,7 @@ func (b *backupSeries) checkNotMoved(ctx context.Context, current *topology.Topo
 		return nil
 	}
 	notice, err := b.readNewestNotice(ctx)
-	if err == nil && notice.TopologyVersion > current.Version && notice.Repository != current.RepositoryURL {
+	if err == nil && notice.TopologyVersion > current.Version && !repository.IsSameLocation(notice.Repository, current.RepositoryURL) {
 		return admin.Errorf(admin.ErrConflict, "the cluster has moved to the repository %q without the knowledge of the surviving nodes; "+
 			"give the address of a node that was running then, or else restore the newest cut of that repository into a new cluster", notice.Repository)
 	}

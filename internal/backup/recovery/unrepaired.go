@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // NeedsRepair reports whether r lists partial transactions, or a period that may have some.
@@ -37,7 +38,7 @@ func selectFindings(coordinator *cluster.Coordinator, report Report) (findings R
 // isContinuedBy reports whether restored, the plan that created the current generation, has loaded a PARTIAL cut with the
 // findings of r. Only the first restore after r can show that.
 func (r *Report) isContinuedBy(current *topology.Topology, restored restore.Plan) bool {
-	isOwnCut := restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
+	isOwnCut := repository.IsSameLocation(restored.Repository, current.RepositoryURL) && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
 	// A report of release 0.2.0 has no EndTime.
 	isLater := !r.isPending() && restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
 	isFirstRestore := current.Generation == r.Generation+1

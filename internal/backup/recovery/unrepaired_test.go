@@ -96,3 +96,14 @@ func TestFindingsFollowTheRestoredCut(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreUnderAnAliasOfTheRepositoryContinuesTheReport(t *testing.T) {
+	current := &topology.Topology{ClusterID: "cluster", Generation: 2, RepositoryURL: "s3://bucket/payments?region=a"}
+	report := Report{Generation: 1, IsFinal: true, StartTime: time.Unix(1, 0), EndTime: time.Unix(2, 0)}
+	for location, expected := range map[string]bool{"s3://bucket/payments/?region=a": true, "s3://bucket/other?region=a": false} {
+		restored := restore.Plan{Repository: location, SnapshotID: "cluster-000001", CutTime: time.Unix(3, 0), MayHavePartialTransactions: true}
+		if isContinued := report.isContinuedBy(current, restored); isContinued != expected {
+			t.Errorf("a restore from %s continues the report: %t, expected %t", location, isContinued, expected)
+		}
+	}
+}

@@ -119,6 +119,7 @@ func (c *coordinator) getEarliestCheckpointTime() time.Time {
 func (s *Service) IsOwnCut(ctx context.Context, location string, manifest repository.Manifest) (bool, error) {
 	return runOnCoordinator(ctx, s, func(c *coordinator) (bool, error) {
 		header := c.getHeader()
-		return location == header.Repository && manifest.GetSeries() == header.Series && manifest.SequenceNumber <= header.Head.Number, nil
+		isPublished := manifest.GetSeries() == header.Series && manifest.SequenceNumber <= header.Head.Number
+		return isPublished && repository.IsSameLocation(location, header.Repository), nil
 	})
 }

@@ -37,7 +37,7 @@ var (
 
 func init() {
 	prometheus.MustRegister(catalogCollector{})
-	for _, state := range []catalog.State{catalog.StateComplete, catalog.StatePartial, catalog.StateFailed} {
+	for _, state := range []catalog.State{catalog.StateComplete, catalog.StatePartial, catalog.StateFailed, catalog.StateUnconfirmed} {
 		finishedAttempts.WithLabelValues(string(state))
 		finishedPoints.WithLabelValues(string(state))
 	}

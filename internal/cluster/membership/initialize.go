@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 const (
@@ -101,7 +102,7 @@ func (j *Joiner) initialize(ctx context.Context, request InitRequest, canForward
 		return InitResult{}, err
 	}
 	current := j.GetTopology()
-	if current.GetShardCount() != request.ShardCount || current.ReplicationFactor != request.ReplicationFactor || current.RepositoryURL != request.RepositoryURL {
+	if current.GetShardCount() != request.ShardCount || current.ReplicationFactor != request.ReplicationFactor || !driver.IsSameLocation(current.RepositoryURL, request.RepositoryURL) {
 		return InitResult{}, system.NewInvalidRequestError("cluster %s is already initialized, with %d shards, %d replicas and repository %s",
 			current.ClusterID, current.GetShardCount(), current.ReplicationFactor, current.RepositoryURL)
 	}

@@ -82,6 +82,9 @@ func getKeyPrefix(location *url.URL) string {
 // IsSameLocation reports whether two valid locations name the same objects. It follows symbolic links,
 // and ignores the parameters that only say how to reach a bucket.
 func IsSameLocation(first, second string) bool {
+	if first == second {
+		return true
+	}
 	identity := computeIdentity(first)
 	return identity != "" && identity == computeIdentity(second)
 }

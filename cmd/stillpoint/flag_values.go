@@ -18,6 +18,7 @@ var protectionsByFlag = map[string]string{
 	"recipient": "encryption", "signing-key-file": "signing", "allowed-signer": "signing", "public-key": "the signature check",
 	"cluster": "the cluster check", "source-cluster": "the cluster check",
 	"tls-ca": "TLS", "tls-cert": "TLS", "tls-key": "TLS", "users-file": "authentication",
+	"key-prefix": "the restriction to key prefixes",
 }
 
 // acceptsEmptyValue reports whether the empty string is a value of flag like any other.
@@ -29,7 +30,11 @@ func isBlank(value string) bool { return strings.TrimSpace(value) == "" }
 
 // checkProtectiveValue refuses what an unset shell variable makes of a protective flag.
 func checkProtectiveValue(name, value string) error {
-	if protection := protectionsByFlag[name]; protection != "" && slices.ContainsFunc(strings.Split(value, ","), isBlank) {
+	isEmpty := slices.ContainsFunc(strings.Split(value, ","), isBlank)
+	if name == "key-prefix" { // A prefix is literal text.
+		isEmpty = value == ""
+	}
+	if protection := protectionsByFlag[name]; protection != "" && isEmpty {
 		return fmt.Errorf("--%s has an empty value, perhaps from an unset variable; %s cannot be turned off that way", name, protection)
 	}
 	return nil

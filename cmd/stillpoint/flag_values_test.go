@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -50,4 +51,12 @@ func TestDurationFlagsAcceptDays(t *testing.T) {
 			t.Errorf("%s = %v, %v, expected %v", text, actual, err, expected)
 		}
 	}
+}
+
+func TestEmptyKeyPrefixVariableGrantsNoKeys(t *testing.T) {
+	t.Setenv(newPasswordVariable, "test-password")
+	add := []string{"user", "add", "loyalty", "--roles", "write", "--users-file", filepath.Join(t.TempDir(), "users")}
+	expectExitStatus(t, exitSuccess, "", append(add, "--key-prefix", "a,")...)
+	t.Setenv("STILLPOINT_KEY_PREFIX", "")
+	expectExitStatus(t, exitUsage, "STILLPOINT_KEY_PREFIX", add...)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
@@ -44,8 +45,8 @@ func newRevertCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revert",
 		Short: "Undo the changes of selected keys in the live cluster",
-		Long: `Give each selected key that differs between two cuts its value and expiry of --from, or delete it, if its
-live value still is that of --to. Clients keep running, and other keys keep their later writes.
+		Long: `Give each selected key that differs between two cuts its value and expiry of --from, or delete it, if it
+still has those of --to. Clients keep running, and other keys keep their later writes.
 
 A key that already has its state of --from is unchanged. Any other is a conflict, and makes the exit status 1
 unless --overwrite reverts it too. The command first shows the counts and the net change of all integer
@@ -64,7 +65,7 @@ transaction ids stay committed. The user needs the write role.` + selectorHelp,
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "only show the counts and the net change")
 	flags.BoolVar(&f.isConfirmed, "yes", false, "do not ask for confirmation")
 	flags.BoolVar(&f.overwrites, "overwrite", false, "revert the conflicts too, which discards their writes since --to")
-	flags.StringVar(&f.conflictsPath, "conflicts-file", "", "write a JSON line with key, from, to and live to this `file` for each conflict")
+	flags.StringVar(&f.conflictsPath, "conflicts-file", "", "write a JSON line with key, from, to and live to this `file` for each conflict (default with --overwrite: revert-conflicts.TO_ID.jsonl)")
 	flags.Int32Var(&f.keysPerSecond, "keys-per-second", defaultRevertRate, "most `keys` to write in a second")
 	_ = command.MarkFlagRequired("from")
 	_ = command.MarkFlagRequired("to")
@@ -96,6 +97,7 @@ func (f *revertFlags) connectAndRevert(command *cobra.Command) error {
 	return f.repository.withRepository(command, func(source *repository.Repository) error {
 		options := revert.Options{
 			Selection: contents.ScanOptions{Prefixes: f.selection.prefixes, Patterns: f.selection.patterns}, Overwrites: f.overwrites, KeysPerSecond: int(f.keysPerSecond),
+			ClusterVersion: status.ClusterVersion,
 		}
 		if options.From, err = f.repository.openSnapshot(command, source, f.from); err != nil {
 			return fmt.Errorf("--from: %w", err)
@@ -128,6 +130,10 @@ func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Clie
 				return fmt.Errorf("%w; answer y, or give --yes", err)
 			}
 		}
+		if f.overwrites && f.conflictsPath == "" {
+			f.conflictsPath = "revert-conflicts." + to.ID + ".jsonl"
+			command.PrintErrln("The overwritten values are saved in", f.conflictsPath)
+		}
 		if result, err = f.runPass(command, client, options, revert.RevertKeys, "finished"); err != nil {
 			return fmt.Errorf("%w (stopped after reverting at least %d keys; to continue, repeat the command with --from %s --to %s)", err, result.RevertedKeyCount, from.ID, to.ID)
 		}
@@ -138,6 +144,9 @@ func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Clie
 			label = "Would revert"
 		}
 		_, _ = fmt.Fprintf(output, "%s:\t%d\nUnchanged:\t%d\nConflicts:\t%d\nNet change:\t%+d\n", label, result.RevertedKeyCount, result.UnchangedKeyCount, result.ConflictKeyCount, &result.NetChange)
+		if result.EarlierKeyCount > 0 {
+			_, _ = fmt.Fprintf(output, "Reverted earlier, and written since:\t%d\n", result.EarlierKeyCount)
+		}
 	})
 	if err == nil && result.ConflictKeyCount > 0 {
 		return fmt.Errorf("%d keys are conflicts, which have changed since %s and keep their values; see --conflicts-file and --overwrite", result.ConflictKeyCount, to.ID)
@@ -154,13 +163,13 @@ func (f *revertFlags) runPass(command *cobra.Command, client *batchclient.Client
 		if createErr != nil {
 			return new(revert.Result), createErr
 		}
-		defer func() { err = errors.Join(err, file.Close()) }()
+		defer func() { err = errors.Join(err, durable.SyncAndClose(file, nil)) }()
 		options.Conflicts = file
 	}
 	display := newProgress(command)
 	defer display.Finish()
 	options.ReportProgress = func(result *revert.Result) {
-		display.Update("%s %d keys", verb, result.RevertedKeyCount+result.UnchangedKeyCount+result.ConflictKeyCount)
+		display.Update("%s %d keys", verb, result.RevertedKeyCount+result.UnchangedKeyCount+result.ConflictKeyCount+result.EarlierKeyCount)
 	}
 	return pass(command.Context(), client, options)
 }

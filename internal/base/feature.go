@@ -32,6 +32,12 @@ const (
 	// FeatureWitnessRegisters is the storage of records, fences and notices in numbered objects alone.
 	FeatureWitnessRegisters Feature = 4
 
+	// FeatureTransactionStatus is the command TXNSTATUS on every node.
+	FeatureTransactionStatus Feature = 4
+
+	// FeatureExpiryGuards is the guard IFEXPIRESAT of a TXN.
+	FeatureExpiryGuards Feature = 5
+
 	// FeatureCutTimes is the scheduled time in manifests, and the last verification in statements.
 	FeatureCutTimes Feature = 4
 

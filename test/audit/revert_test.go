@@ -1,20 +1,24 @@
 package audit
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
@@ -86,6 +90,25 @@ func TestRevertChangesOnlyKeysThatStillHaveTheirBadValue(t *testing.T) {
 	}
 }
 
+func TestRevertIgnoresOneFastClock(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 3}, "faults")
+	client, ctx := cluster.NewClient(), clustertest.NewContext(t)
+	cluster.Must(cluster.WaitForStatus(ctx, func(status devcluster.Status) bool { return status.MisplacedLeaderCount == 0 }))
+	cluster.Must(client.Set(ctx, "hold", 500, 30*time.Minute).Err())
+	good := cluster.MustCreateSnapshot().ID
+	cluster.Must(client.Del(ctx, "hold").Err())
+	bad := cluster.MustCreateSnapshot().ID
+	cluster.SetFaultPlan(cluster.Nodes()[(cluster.FindLeader("hold").Index+1)%3], fault.Plan{ClockOffset: time.Hour})
+	// A command that asked one random node would ask the fast one in a third of the runs.
+	for range 12 {
+		output := cluster.MustRunAdmin("revert", "--from", good, "--to", bad, "--prefix", "hold", "--dry-run", "--json")
+		if expected := (revertResult{RevertedKeyCount: 1, NetChange: "500"}); clustertest.DecodeJSON[revertResult](t, output) != expected {
+			t.Fatalf("revert = %s, expected %+v", output, expected)
+		}
+	}
+}
+
 // interceptedConnection calls beforeTransaction before it sends a TXN.
 type interceptedConnection struct {
 	net.Conn
@@ -143,4 +166,22 @@ func TestRevertKeepsWritesBetweenItsReadAndItsWriteAndResumes(t *testing.T) {
 	}
 	maps.Copy(expected, racedKeys)
 	auditor{t: t, repository: cluster.Repository}.expectDump(expected, cluster.MustCreateSnapshot().ID)
+}
+
+func TestRevertReportsThatWritesArePausedAndContinuesAfterwards(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	good := cluster.MustCreateSnapshot().ID
+	writeKeys(t, cluster, generateAccounts("acct:", 10))
+	bad := cluster.MustCreateSnapshot().ID
+	cluster.MustRunAdmin("pause-writes")
+	process := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "revert", "--from", good, "--to", bad, "--prefix", "acct:", "--yes", "--admin", cluster.Nodes()[0].AdminAddress)
+	messages, err := process.StderrPipe()
+	mustSucceed(t, errors.Join(err, process.Start()))
+	for lines := bufio.NewScanner(messages); lines.Scan(); {
+		if strings.Contains(lines.Text(), "paused writes") {
+			cluster.MustRunAdmin("resume-writes")
+		}
+	}
+	mustSucceed(t, process.Wait())
 }

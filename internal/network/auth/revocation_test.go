@@ -48,3 +48,19 @@ func TestWrongPasswordsDoNotQueueWithoutBoundOrLockOutAnotherUser(t *testing.T) 
 		t.Errorf("login of the other user = %v, and %d of %d wrong passwords waited for bcrypt", err, hashedCount.Load(), loginCount)
 	}
 }
+
+func TestUsersFileThatEndsWithinAConfinedUsersLineChangesNoAccess(t *testing.T) {
+	hash := newTestAccount(t, "any", "test-password", RoleRead).PasswordHash
+	first, confined := "operator:admin:"+hash+"\n", keyPrefixesDirective+"a:,b: loyalty:write:"+hash
+	path := writeTestFile(t, first+confined+"\npayments:write:"+hash+"\n")
+	users, err := LoadUsers(path)
+	requireNoError(t, err)
+	for length := 1; length < len(confined); length++ {
+		requireNoError(t, os.WriteFile(path, []byte(first+confined[:length]), 0o600))
+		requireErrorText(t, users.Reload(), "line 2")
+		loaded := *users.byName.Load()
+		if !loaded["payments"].HasRole(RoleWrite) || len(loaded["loyalty"].GetPermissions().KeyPrefixes) != 2 {
+			t.Fatalf("a file that ends with %q has changed the access", confined[:length])
+		}
+	}
+}

@@ -112,6 +112,9 @@ func (u *Users) Reload() error {
 // spares a user whom a malformed line names, and all users if the file has no valid line or ends within
 // the line of a known user, as an interrupted copy does.
 func (u *Users) revokeAccess(file *malformedFileError) {
+	if file.endsInKeyPrefixes {
+		return
+	}
 	for name := range *u.byName.Load() {
 		if line := file.unterminatedLine; line != "" && (strings.HasPrefix(name, line) || strings.HasPrefix(line, name+":")) {
 			return

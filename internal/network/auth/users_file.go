@@ -102,6 +102,8 @@ type malformedFileError struct {
 	words []string
 	// unterminatedLine is the last line, if it is malformed and has no newline.
 	unterminatedLine string
+	// endsInKeyPrefixes is set if that line ends before its user name.
+	endsInKeyPrefixes bool
 }
 
 var wordPattern = regexp.MustCompile(`[A-Za-z0-9_.@-]+`)
@@ -112,6 +114,11 @@ func parseAccounts(text string) ([]Account, error) {
 	isDefined := map[string]bool{}
 	for index, line := range strings.Split(text, "\n") {
 		line = strings.TrimSpace(line)
+		isUnterminated := index == strings.Count(text, "\n")
+		isPartOfDirective := isUnterminated && line != "" && strings.HasPrefix(keyPrefixesDirective, line)
+		if isPartOfDirective {
+			line = keyPrefixesDirective
+		}
 		if line == "" || line[0] == '#' && !strings.HasPrefix(line, keyPrefixesDirective) {
 			continue
 		}
@@ -121,8 +128,8 @@ func parseAccounts(text string) ([]Account, error) {
 		err = cmp.Or(prefixErr, err, prefixes.Validate(account.Roles))
 		if err != nil {
 			malformed.words = append(malformed.words, wordPattern.FindString(line))
-			if index == strings.Count(text, "\n") {
-				malformed.unterminatedLine = line
+			if isUnterminated {
+				malformed.unterminatedLine, malformed.endsInKeyPrefixes = line, line == ""
 			}
 		} else if isDefined[account.Name] {
 			err = fmt.Errorf("user %q is defined twice", account.Name)

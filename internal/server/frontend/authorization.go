@@ -107,10 +107,16 @@ func (s *Server) scanPermittedKeys(node base.NodeID, scan kv.KeyScan, prefixes a
 	if start.Slot != scan.Start.Slot {
 		return kv.KeyPage{Next: start}, nil
 	}
-	scan.Start = start
+	pattern := scan.Pattern
+	scan.Start, scan.IsPermitted = start, prefixes.Permits
+	if node != s.router.self {
+		scan.Pattern = nil // That node would match it with the other keys too.
+	}
 	page, err := s.scanNode(node, scan)
 	page.VisitedCount = max(page.VisitedCount, len(page.Keys))
-	page.Keys = slices.DeleteFunc(page.Keys, func(key []byte) bool { return !prefixes.Permits(key) })
+	page.Keys = slices.DeleteFunc(page.Keys, func(key []byte) bool {
+		return !prefixes.Permits(key) || scan.Pattern == nil && pattern != nil && !kv.MatchesPattern(pattern, key)
+	})
 	page.Next = skipDeniedKeys(page.Next, prefixes)
 	return page, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 )
@@ -111,7 +112,7 @@ func checkDatabase(argument []byte) error {
 }
 
 func handleTime(_ *connection, call *call, _ [][]byte) error {
-	now := time.Now()
+	now := fault.Now()
 	call.reply = resp.AppendCommand(call.reply, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
 	return nil
 }

@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -18,6 +20,7 @@ var transactionSyntaxes = func() map[string]kv.TransactionSyntax {
 
 const (
 	errMixedTransaction = replyError("ERR a TXN with GET can have no other operation")
+	errNoExpiryGuards   = replyError("ERR IFEXPIRESAT needs `stillpoint upgrade finalize`")
 )
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
@@ -34,8 +37,14 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	if call.isWrite {
 		call.weight = call.computeWriteCost() / pace.TransferCost
 	}
-	transaction.Group, err = c.route(call.slot)
-	return err
+	if transaction.Group, err = c.route(call.slot); err != nil {
+		return err
+	}
+	hasExpiryGuard := slices.ContainsFunc(transaction.Steps, func(step kv.Operation) bool { return step.Code == kv.CodeIfExpiresAt })
+	if hasExpiryGuard && !c.server.Membership.GetTopology().ClusterVersion.Supports(base.FeatureExpiryGuards) {
+		return errNoExpiryGuards
+	}
+	return nil
 }
 
 func handleTransactionStatus(c *connection, call *call, arguments [][]byte) (err error) {
@@ -83,7 +92,7 @@ func findStepSyntax(arguments [][]byte) (syntax kv.TransactionSyntax, argumentCo
 	var buffer nameBuffer
 	syntax, found := transactionSyntaxes[string(buffer.toLower(arguments[0]))]
 	if !found {
-		return syntax, 0, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, PEXPIREAT, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE or GET", truncate(arguments[0]))
+		return syntax, 0, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, PEXPIREAT, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE, IFEXPIRESAT or GET", truncate(arguments[0]))
 	}
 	argumentCount = 2
 	if syntax.HasValue || syntax.HasInteger {

@@ -211,6 +211,8 @@ func (e *evaluator) evaluateExactly(operations []Operation, effect *record.Effec
 			isTrue = (existed && bytes.Equal(before.Data, operation.Value)) == (operation.Code == CodeIfEqual)
 		case CodeIfAbsent, CodeIfPresent:
 			isTrue = existed == (operation.Code == CodeIfPresent)
+		case CodeIfExpiresAt:
+			isTrue = existed && before.ExpiresAtMillis == operation.Integer
 		case CodeIfAtLeast, CodeIfAtMost:
 			if isInteger {
 				evaluateBounds(operations[index:index+1], counter, counter, outcome)

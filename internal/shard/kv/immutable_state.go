@@ -69,7 +69,7 @@ func (s *ImmutableState) SubmitWithin(maxReadBytes int, requests ...*Request) (c
 
 // ScanKeys is like that of Service, but ignores scan.Groups.
 func (s *ImmutableState) ScanKeys(scan KeyScan) (KeyPage, error) {
-	collector := keyCollector{pattern: scan.Pattern, remainingCount: min(max(scan.Count, 1), maxPageRecordCount)}
+	collector := newKeyCollector(scan)
 	next, err := s.ScanValues(scan.Start, scan.EndSlot, FindLiteralPrefix(scan.Pattern), func(key, value []byte) bool {
 		return collector.visit(key, record.Value{Data: value}, false)
 	})

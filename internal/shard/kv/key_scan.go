@@ -35,6 +35,8 @@ type KeyScan struct {
 	Pattern []byte
 	// Count is the number of keys to examine.
 	Count int
+	// IsPermitted, unless nil, selects the keys that the scan may examine. It applies only on this node.
+	IsPermitted func(key []byte) bool `json:"-"`
 }
 
 // KeyPage is the result of a KeyScan.
@@ -48,16 +50,27 @@ type KeyPage struct {
 
 // keyCollector holds the state of one call of ScanKeys.
 type keyCollector struct {
-	pattern        []byte
-	remainingCount int
-	visitedCount   int
-	cost           int
-	keys           [][]byte
+	pattern     []byte
+	isPermitted func(key []byte) bool
+	// The keys that are not permitted have bounds of their own, so that a page depends neither on their names nor on a few of them.
+	deniedCount, deniedBytes int
+	remainingCount           int
+	visitedCount             int
+	cost                     int
+	keys                     [][]byte
 	// keyBytes backs keys, to save an allocation for each.
 	keyBytes []byte
 }
 
+func newKeyCollector(scan KeyScan) keyCollector {
+	return keyCollector{pattern: scan.Pattern, isPermitted: scan.IsPermitted, remainingCount: min(max(scan.Count, 1), maxPageRecordCount)}
+}
+
 func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) bool {
+	if c.isPermitted != nil && !c.isPermitted(key) {
+		c.visitedCount, c.deniedCount, c.deniedBytes = c.visitedCount+1, c.deniedCount+1, c.deniedBytes+len(key)+len(value.Data)
+		return c.deniedCount < maxPageRecordCount && c.deniedBytes < maxPageCost
+	}
 	if c.remainingCount <= 0 || c.cost >= maxPageCost || len(c.keyBytes) >= maxPageKeyBytes {
 		return false
 	}
@@ -75,7 +88,7 @@ func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) boo
 // ScanKeys returns one page of keys. It fails with multiraft.ErrNotLeader unless a quorum confirms
 // that this node leads each shard that it visited, since a deposed leader can lack keys.
 func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
-	collector := keyCollector{pattern: scan.Pattern, remainingCount: min(max(scan.Count, 1), maxPageRecordCount)}
+	collector := newKeyCollector(scan)
 	next := scan.Start
 	var confirmations []*multiraft.Confirmation
 	for index, group := range scan.Groups {

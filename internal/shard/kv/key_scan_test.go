@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 func TestShardsOfOnePageShareItsTombstoneLimit(t *testing.T) {
@@ -22,5 +23,17 @@ func TestShardsOfOnePageShareItsTombstoneLimit(t *testing.T) {
 		if err != nil || (page.Next.Slot == base.SlotCount) != isCompleteExpected {
 			t.Errorf("a page of %d shards ends at slot %d with the error %v, expected completion = %t", shardCount, page.Next.Slot, err, isCompleteExpected)
 		}
+	}
+}
+
+func TestPageDoesNotDependOnKeysThatAreNotPermitted(t *testing.T) {
+	collector := newKeyCollector(KeyScan{Pattern: []byte("*1"), Count: 2, IsPermitted: func(key []byte) bool { return key[0] == 'b' }})
+	for _, key := range []string{"a1", "a2", "b1", "c1", "b2"} {
+		if !collector.visit([]byte(key), record.Value{}, false) {
+			t.Fatalf("the page ends before %s, expected both permitted keys in it", key)
+		}
+	}
+	if string(collector.keyBytes) != "b1" {
+		t.Errorf("the page holds %q, expected only b1", collector.keyBytes)
 	}
 }

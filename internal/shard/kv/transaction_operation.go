@@ -14,12 +14,13 @@ const MaxStepCount = 1000
 // The codes of guards, which occur only in a TXN, with the fields of Operation that each uses. A TXN
 // can also have CodeSet, CodeDeleteIf, CodeIncrement and CodeExpire, with no Flags but FlagExpireAt.
 const (
-	CodeIfEqual    Code = 64 // Key, Value
-	CodeIfNotEqual Code = 65 // Key, Value
-	CodeIfAbsent   Code = 66 // Key
-	CodeIfPresent  Code = 67 // Key
-	CodeIfAtLeast  Code = 68 // Key, Integer
-	CodeIfAtMost   Code = 69 // Key, Integer
+	CodeIfEqual     Code = 64 // Key, Value
+	CodeIfNotEqual  Code = 65 // Key, Value
+	CodeIfAbsent    Code = 66 // Key
+	CodeIfPresent   Code = 67 // Key
+	CodeIfAtLeast   Code = 68 // Key, Integer
+	CodeIfAtMost    Code = 69 // Key, Integer
+	CodeIfExpiresAt Code = 70 // Key, Integer (0 for no expiry)
 )
 
 // IsGuard reports whether the code is a condition of a TXN.
@@ -50,6 +51,7 @@ var TransactionSyntaxes = [...]TransactionSyntax{
 	{Name: "IFEXISTS", Code: CodeIfPresent},
 	{Name: "PEXPIRE", Code: CodeExpire, HasInteger: true},
 	{Name: "PEXPIREAT", Code: CodeExpire, Flags: FlagExpireAt, HasInteger: true},
+	{Name: "IFEXPIRESAT", Code: CodeIfExpiresAt, HasInteger: true},
 }
 
 func findSyntaxIndex(operation *Operation) int {

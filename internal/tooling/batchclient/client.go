@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -24,6 +26,8 @@ const (
 	retryTimeout = time.Minute
 	retryDelay   = 200 * time.Millisecond
 	dialTimeout  = 3 * time.Second
+	// Retries that last for warningDelay are logged, once in each warningInterval.
+	warningDelay, warningInterval = 2 * time.Second, 10 * time.Second
 	// MaxTransactionBytes is where a TXN should end. It is below the size at which transactions take turns.
 	MaxTransactionBytes = 128 << 10
 )
@@ -32,11 +36,16 @@ const (
 // of its keys, so each write must be a TXN, whose resends have its id.
 type Client struct {
 	client *redis.ClusterClient
-	// idPrefixes has, for each shard, a hash tag of that shard and the random name of this client.
-	idPrefixes       map[base.ShardID]string
+	// idPrefixes has, for each shard, a hash tag of that shard and the name of the tool.
+	idPrefixes map[base.ShardID]string
+	// name is random.
+	name string
+	// isConfined is set once an id was refused with NOPERM.
+	isConfined       atomic.Bool
 	transactionCount atomic.Int64
 	// attemptDuration is a time.Duration.
 	attemptDuration atomic.Int64
+	warnings        rate.Sometimes
 }
 
 // New connects with the addresses and credentials of options to a cluster of shardCount shards. Its transaction ids contain toolName.
@@ -55,10 +64,11 @@ func New(options redis.ClusterOptions, shardCount int, toolName string) *Client 
 	// The retries of go-redis would redial a dead node without reloading the slot map.
 	options.MaxRedirects, options.DialerRetries, options.DialTimeout = -1, 1, dialTimeout
 	options.ContextTimeoutEnabled, options.ReadTimeout = true, retryTimeout
-	c, name := &Client{client: redis.NewClusterClient(&options), idPrefixes: map[base.ShardID]string{}}, rand.Text()
+	c := &Client{client: redis.NewClusterClient(&options), idPrefixes: map[base.ShardID]string{}, name: rand.Text()}
+	c.warnings.Interval = warningInterval
 	c.client.OnNewNode(func(node *redis.Client) { node.AddHook(commandTimeoutHook{}) })
 	for number := 0; len(c.idPrefixes) < shardCount; number++ {
-		prefix := fmt.Sprintf("{%d}%s:%s:", number, toolName, name)
+		prefix := fmt.Sprintf("{%d}%s:", number, toolName)
 		c.idPrefixes[base.FindShard(base.ComputeSlot([]byte(prefix)), shardCount)] = prefix
 	}
 	return c
@@ -94,16 +104,6 @@ func disableLinger(connection net.Conn) {
 // Close closes the connections.
 func (c *Client) Close() error { return c.client.Close() }
 
-// ReadTime returns the time of one node, and the local time at which it was requested.
-func (c *Client) ReadTime(ctx context.Context) (nodeTime, requestTime time.Time, err error) {
-	err = c.retryAttempts(ctx, func(ctx context.Context) (err error) {
-		requestTime = time.Now()
-		nodeTime, err = c.client.Time(ctx).Result()
-		return err
-	})
-	return nodeTime, requestTime, err
-}
-
 // FindShard returns the shard of key.
 func (c *Client) FindShard(key []byte) base.ShardID {
 	return base.FindShard(base.ComputeSlot(key), len(c.idPrefixes))
@@ -117,11 +117,8 @@ type Request struct {
 	// SendRequests sets Reply, which is nil for a null, and HasFailedGuard.
 	Reply          any
 	HasFailedGuard bool
-}
-
-// NewTransaction returns a TXN without operations, whose new id belongs to shard.
-func (c *Client) NewTransaction(shard base.ShardID, description string) *Request {
-	return &Request{Arguments: []any{"txn", fmt.Sprint(c.idPrefixes[shard], c.transactionCount.Add(1))}, Description: description}
+	// idPrefix is what a confined user must still add to the transaction id in Arguments.
+	idPrefix []byte
 }
 
 // SendRequests sends each of pending until it has a final reply.
@@ -153,11 +150,18 @@ func (c *Client) sendPipeline(ctx context.Context, requests []*Request) (failed 
 	_, pipelineErr := pipeline.Exec(ctx)
 	for index, command := range commands {
 		request := requests[index]
-		request.Reply, request.HasFailedGuard = command.Val(), redis.HasErrorPrefix(command.Err(), "GUARDFAILED")
+		request.Reply, request.HasFailedGuard = nil, redis.HasErrorPrefix(command.Err(), "GUARDFAILED")
+		if command.Err() == nil { // A truncated reply has both an error and a value.
+			request.Reply = command.Val()
+		}
 		if request.Reply != nil || request.HasFailedGuard || errors.Is(command.Err(), redis.Nil) {
 			continue
 		}
 		failed = append(failed, request)
+		if redis.HasErrorPrefix(command.Err(), "NOPERM") && request.addKeyToID() {
+			c.isConfined.Store(true)
+			continue
+		}
 		if err == nil || isRetryable(err) {
 			err = fmt.Errorf("%s: %w", request.Description, cmp.Or(command.Err(), pipelineErr))
 		}
@@ -175,6 +179,11 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(context.Context
 		c.attemptDuration.Store(int64(time.Since(startTime)))
 		if err == nil || !isRetryable(err) || time.Now().After(deadline) {
 			return err
+		}
+		if remaining := time.Until(deadline); retryTimeout-remaining >= warningDelay && ctx.Err() == nil {
+			c.warnings.Do(func() {
+				slog.Warn("waiting for the cluster", "error", err.Error(), "remaining_time", remaining.Round(time.Second))
+			})
 		}
 		c.client.ReloadState(ctx)
 		select {

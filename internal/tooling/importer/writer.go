@@ -38,7 +38,7 @@ func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) er
 		shard := w.client.FindShard([]byte(key))
 		open := openTransactions[shard]
 		if open == nil || open.recordCount == maxTransactionRecordCount || open.byteCount >= batchclient.MaxTransactionBytes {
-			open = &openTransaction{Request: w.client.NewTransaction(shard, fmt.Sprint(record.Position, ": write the key"))}
+			open = &openTransaction{Request: w.client.NewTransaction([]byte(key), fmt.Sprint(record.Position, ": write the key"))}
 			openTransactions[shard], transactions = open, append(transactions, open.Request)
 		}
 		open.Arguments = append(open.Arguments, "set", key, record.Value)

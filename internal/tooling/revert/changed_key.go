@@ -2,13 +2,10 @@ package revert
 
 import (
 	"bytes"
-	"context"
 	"math/big"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
 )
 
 // liveState says which cut a key of the live cluster agrees with.
@@ -18,18 +15,23 @@ const (
 	stateConflict liveState = iota
 	// stateGood is the value and the expiry time of Options.From.
 	stateGood
-	// stateBad is the value of Options.To.
+	// stateBad is the value and the expiry time of Options.To.
 	stateBad
+	// stateRevertedEarlier is a write that followed the revert of the key by an earlier run.
+	stateRevertedEarlier
 )
 
 // changedKey is a key that differs between the two cuts. A nil value means that the key is absent.
 type changedKey struct {
 	name     []byte
 	from, to *record.Value
-	// classifyKeys sets live, without its expiry time, state, and isFromExpired.
+	// classifyKeys sets live, whose expiry time is an estimate, state, and isFromExpired.
 	live          *record.Value
 	state         liveState
 	isFromExpired bool
+	isFinished    bool
+	// refusalCount counts the transactions with this key in which a guard has failed.
+	refusalCount int
 }
 
 func newChangedKey(change *contents.Change) *changedKey {
@@ -43,13 +45,6 @@ func cloneValue(state contents.RecordState) *record.Value {
 	return &record.Value{Data: bytes.Clone(state.Value.Data), ExpiresAtMillis: state.Value.ExpiresAtMillis}
 }
 
-func haveSameData(first, second *record.Value) bool {
-	if first == nil || second == nil {
-		return first == second
-	}
-	return bytes.Equal(first.Data, second.Data)
-}
-
 func (k *changedKey) addNetChange(total *big.Int) {
 	var term big.Int
 	if k.from != nil && !k.isFromExpired && contents.ParseInteger(&term, k.from.Data) {
@@ -60,12 +55,20 @@ func (k *changedKey) addNetChange(total *big.Int) {
 	}
 }
 
-// appendOperations appends the TXN operations that revert the key. A conflict has no guard, which a busy key would never pass.
-func (k *changedKey) appendOperations(arguments []any) []any {
-	if k.state == stateBad && k.to == nil {
+// appendOperations appends the TXN operations that revert the key, unless it has changed since classifyKeys.
+func (k *changedKey) appendOperations(arguments []any, hasExpiryGuards bool) []any {
+	if k.live == nil {
 		arguments = append(arguments, "ifabsent", k.name)
-	} else if k.state == stateBad {
-		arguments = append(arguments, "ifeq", k.name, k.to.Data)
+	} else {
+		arguments = append(arguments, "ifeq", k.name, k.live.Data)
+	}
+	// Only a cut gives an exact expiry time.
+	switch {
+	case k.live == nil || !hasExpiryGuards:
+	case k.state == stateBad:
+		arguments = append(arguments, "ifexpiresat", k.name, k.to.ExpiresAtMillis)
+	case k.live.ExpiresAtMillis == 0:
+		arguments = append(arguments, "ifexpiresat", k.name, 0)
 	}
 	if k.from == nil {
 		return append(arguments, "del", k.name)
@@ -75,30 +78,4 @@ func (k *changedKey) appendOperations(arguments []any) []any {
 		arguments = append(arguments, "pexpireat", k.name, k.from.ExpiresAtMillis)
 	}
 	return arguments
-}
-
-// writeKeys reverts keys of one shard in transactions of up to transactionKeyCount. refused has the keys of those whose guard failed.
-func writeKeys(ctx context.Context, client *batchclient.Client, keys []*changedKey, transactionKeyCount int) (written, refused []*changedKey, err error) {
-	var groups [][]*changedKey
-	// A conflict shares no TXN with a guard, so that it is classified and reported once.
-	for _, state := range []liveState{stateBad, stateConflict} {
-		selected := slices.DeleteFunc(slices.Clone(keys), func(key *changedKey) bool { return key.state != state })
-		groups = slices.AppendSeq(groups, slices.Chunk(selected, transactionKeyCount))
-	}
-	transactions := make([]*batchclient.Request, len(groups))
-	for index, group := range groups {
-		transactions[index] = client.NewTransaction(client.FindShard(group[0].name), "write the keys")
-		for _, key := range group {
-			transactions[index].Arguments = key.appendOperations(transactions[index].Arguments)
-		}
-	}
-	err = client.SendRequests(ctx, transactions)
-	for index, transaction := range transactions {
-		if transaction.HasFailedGuard {
-			refused = append(refused, groups[index]...)
-		} else if transaction.Reply != nil {
-			written = append(written, groups[index]...)
-		}
-	}
-	return written, refused, err
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 
+	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
@@ -23,8 +25,8 @@ func (k *changedKey) appendConflictLine(lines []byte, isOverwritten bool) []byte
 	return append(lines, "}\n"...)
 }
 
-// OpenConflictsFile opens the regular file at path for the conflicts of one pass. It removes earlier contents, except the
-// leading lines of overwritten keys, which may be the only record of their values.
+// OpenConflictsFile opens the regular file at path for the conflicts of one pass. It removes earlier contents, except up to
+// the last line of an overwritten key, which may be the only record of its value.
 func OpenConflictsFile(path string) (*os.File, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, errors.New("the conflicts file exists and is not a regular file")
@@ -33,13 +35,15 @@ func OpenConflictsFile(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader, keptBytes := bufio.NewReader(file), 0
+	reader, readBytes, keptBytes := bufio.NewReader(file), 0, 0
 	line, err := reader.ReadBytes('\n')
-	for ; bytes.HasSuffix(line, []byte(overwrittenSuffix)); line, err = reader.ReadBytes('\n') {
-		keptBytes += len(line)
+	for ; err == nil; line, err = reader.ReadBytes('\n') {
+		if readBytes += len(line); bytes.HasSuffix(line, []byte(overwrittenSuffix)) {
+			keptBytes = readBytes
+		}
 	}
-	if err == nil || errors.Is(err, io.EOF) {
-		err = file.Truncate(int64(keptBytes))
+	if errors.Is(err, io.EOF) {
+		err = errors.Join(file.Truncate(int64(keptBytes)), durable.SyncAndClose(os.Open(filepath.Dir(path))))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -1,6 +1,7 @@
 package revert
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -8,9 +9,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
 )
 
-// clockToleranceMillis is how far the clock of a shard may be from that of the node that answered TIME. PTTL gives only a
+// clockToleranceMillis is how far the clock of a shard may be from the median clock of the leaders. PTTL gives only a
 // relative time, so a live expiry time is known no better.
 const clockToleranceMillis = 500
+
+const (
+	ttlOfAbsentKey = -2
+	// After maxBadRefusalCount failed guards, a key that looks like that of Options.To has been written.
+	maxBadRefusalCount = 3
+)
 
 // clusterClock estimates the time of the cluster, which may differ from that of this machine.
 type clusterClock struct {
@@ -20,8 +27,8 @@ type clusterClock struct {
 }
 
 func readClusterClock(ctx context.Context, client *batchclient.Client) (clock clusterClock, err error) {
-	clusterTime, startTime, err := client.ReadTime(ctx)
-	return clusterClock{clusterTime.UnixMilli(), startTime, time.Now()}, err
+	reading, err := client.ReadMedianClock(ctx)
+	return clusterClock{reading.NodeTime.UnixMilli(), reading.StartTime, reading.EndTime}, err
 }
 
 // timeRange has the bounds of a Unix time in milliseconds.
@@ -47,51 +54,43 @@ func (t timeRange) matchesExpiry(value *record.Value, ttlMillis int64) bool {
 
 // classifyKeys reads keys from the cluster, and sets their states.
 func classifyKeys(ctx context.Context, client *batchclient.Client, clock clusterClock, keys []*changedKey) error {
-	values, err := readKeys(ctx, client, "get", keys)
-	if err != nil {
-		return err
-	}
-	var undecided []*changedKey
-	for index, key := range keys {
-		key.live, key.state = nil, stateConflict
-		if data, exists := values[index].Reply.(string); exists {
-			key.live = &record.Value{Data: []byte(data)}
-		}
-		key.isFromExpired = key.from != nil && key.from.IsExpired(clock.estimateMillis())
-		if key.live == nil && (key.from == nil || key.isFromExpired) {
-			key.state = stateGood
-		} else if haveSameData(key.live, key.to) {
-			key.state = stateBad
-		}
-		if key.live != nil && haveSameData(key.live, key.from) {
-			undecided = append(undecided, key)
+	requests := make([]*batchclient.Request, 0, 2*len(keys))
+	for _, key := range keys {
+		for _, commandName := range []string{"get", "pttl"} {
+			requests = append(requests, &batchclient.Request{Arguments: []any{commandName, key.name}, Description: "read the keys"})
 		}
 	}
-	return compareExpiries(ctx, client, clock, undecided)
-}
-
-// compareExpiries finds which of keys, whose values are those of Options.From, have its expiry times too.
-func compareExpiries(ctx context.Context, client *batchclient.Client, clock clusterClock, keys []*changedKey) error {
 	startTime := time.Now()
-	ttls, err := readKeys(ctx, client, "pttl", keys)
-	if err != nil {
+	if err := client.SendRequests(ctx, requests); err != nil {
 		return err
 	}
-	readTimes := clock.estimateTimeSince(startTime)
+	readTimes, nowMillis := clock.estimateTimeSince(startTime), clock.estimateMillis()
 	for index, key := range keys {
-		ttlMillis, _ := ttls[index].Reply.(int64)
-		mayBeBad := key.state == stateBad && readTimes.matchesExpiry(key.to, ttlMillis)
-		if readTimes.matchesExpiry(key.from, ttlMillis) && !mayBeBad {
+		key.live = nil
+		ttlMillis, _ := requests[2*index+1].Reply.(int64)
+		if data, exists := requests[2*index].Reply.(string); exists && ttlMillis != ttlOfAbsentKey {
+			key.live = &record.Value{Data: []byte(data)}
+			if ttlMillis >= 0 {
+				key.live.ExpiresAtMillis = nowMillis + ttlMillis
+			}
+		}
+		hasState := func(value *record.Value) bool {
+			if key.live == nil {
+				return value == nil || value.IsExpired(nowMillis)
+			}
+			return value != nil && bytes.Equal(key.live.Data, value.Data) && readTimes.matchesExpiry(value, ttlMillis)
+		}
+		key.isFromExpired = key.from != nil && key.from.IsExpired(nowMillis)
+		// Two expiry times within the tolerance both match. The guard on the exact time then decides.
+		isBad := hasState(key.to) && key.refusalCount < maxBadRefusalCount
+		switch {
+		case hasState(key.from) && (key.live == nil || !isBad):
 			key.state = stateGood
+		case isBad:
+			key.state = stateBad
+		default:
+			key.state = stateConflict
 		}
 	}
 	return nil
-}
-
-func readKeys(ctx context.Context, client *batchclient.Client, commandName string, keys []*changedKey) ([]*batchclient.Request, error) {
-	requests := make([]*batchclient.Request, len(keys))
-	for index, key := range keys {
-		requests[index] = &batchclient.Request{Arguments: []any{commandName, key.name}, Description: "read the keys"}
-	}
-	return requests, client.SendRequests(ctx, requests)
 }

@@ -4,14 +4,17 @@ package revert
 import (
 	"context"
 	"fmt"
-	"io"
 	"iter"
 	"math/big"
+	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
 )
@@ -23,6 +26,8 @@ const (
 	maxBatchCount = 16
 	// checkSpeedup is how many reads cost the cluster as much as one read and one write.
 	checkSpeedup = 4
+	// After maxRefusalCount failed guards, a conflict stays although Options.Overwrites is set.
+	maxRefusalCount = 20
 )
 
 // Options describes a revert.
@@ -34,8 +39,10 @@ type Options struct {
 	Overwrites bool
 	// KeysPerSecond limits the writes.
 	KeysPerSecond int
-	// Conflicts, unless nil, receives a JSON line for each conflict, before that is overwritten.
-	Conflicts io.Writer
+	// ClusterVersion is that of the live cluster.
+	ClusterVersion base.ClusterVersion
+	// Conflicts, unless nil, receives a JSON line for each conflict, and is synced before that is overwritten.
+	Conflicts *os.File
 	// ReportProgress receives the result so far. Its calls do not overlap.
 	ReportProgress func(*Result)
 }
@@ -45,6 +52,8 @@ type Result struct {
 	RevertedKeyCount  int64 `json:"reverted_key_count"`
 	UnchangedKeyCount int64 `json:"unchanged_key_count"`
 	ConflictKeyCount  int64 `json:"conflict_key_count"`
+	// EarlierKeyCount counts the keys that an earlier run has reverted, and that were written since.
+	EarlierKeyCount int64 `json:"earlier_key_count"`
 	// OverwrittenKeyCount counts the reverted keys that were conflicts.
 	OverwrittenKeyCount int64 `json:"overwritten_key_count"`
 	// NetChange is what the reverted keys add to the sum of all integer values.
@@ -55,17 +64,17 @@ func (r *Result) addResult(other *Result) {
 	r.RevertedKeyCount += other.RevertedKeyCount
 	r.UnchangedKeyCount += other.UnchangedKeyCount
 	r.ConflictKeyCount += other.ConflictKeyCount
+	r.EarlierKeyCount += other.EarlierKeyCount
 	r.OverwrittenKeyCount += other.OverwrittenKeyCount
 	r.NetChange.Add(&r.NetChange, &other.NetChange)
 }
 
 // CheckKeys returns what RevertKeys would do now. It only reads.
 func CheckKeys(ctx context.Context, client *batchclient.Client, options Options) (*Result, error) {
-	options.KeysPerSecond *= checkSpeedup
 	return (&pass{Options: options, client: client, isDryRun: true}).run(ctx)
 }
 
-// RevertKeys writes each key on the condition that it still has its value of options.To. After an error, the result has
+// RevertKeys writes each key on the condition that it still has its state of options.To. After an error, the result has
 // the keys that are known to be done, and calling it again is safe.
 func RevertKeys(ctx context.Context, client *batchclient.Client, options Options) (*Result, error) {
 	return (&pass{Options: options, client: client}).run(ctx)
@@ -80,7 +89,7 @@ type pass struct {
 	limiter      *rate.Limiter
 	batchPermits *semaphore.Weighted
 
-	// mutex guards result and Conflicts.
+	// mutex guards result.
 	mutex  sync.Mutex
 	result Result
 }
@@ -89,7 +98,10 @@ func (p *pass) run(ctx context.Context) (result *Result, err error) {
 	if p.clock, err = readClusterClock(ctx, p.client); err != nil {
 		return &p.result, err
 	}
-	p.limiter, p.batchPermits = rate.NewLimiter(rate.Limit(p.KeysPerSecond), maxBatchKeyCount), semaphore.NewWeighted(maxBatchCount)
+	p.limiter, p.batchPermits = rate.NewLimiter(rate.Limit(p.KeysPerSecond), min(p.KeysPerSecond, maxBatchKeyCount)), semaphore.NewWeighted(maxBatchCount)
+	if p.isDryRun {
+		p.limiter.SetLimit(checkSpeedup * p.limiter.Limit())
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var batches sync.WaitGroup
@@ -120,7 +132,7 @@ func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*cha
 		var keys []*changedKey
 		byteCount := 0
 		for change := range changes {
-			isFull := len(keys) == maxBatchKeyCount || byteCount >= batchclient.MaxTransactionBytes
+			isFull := len(keys) == p.limiter.Burst() || byteCount >= batchclient.MaxTransactionBytes
 			if isFull || len(keys) > 0 && p.client.FindShard(change.Name) != p.client.FindShard(keys[0].name) {
 				if !yield(keys) {
 					return
@@ -136,52 +148,59 @@ func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*cha
 }
 
 // revertBatch writes keys in one TXN. If a client has changed one meanwhile, it reads them again and writes each on its own.
-func (p *pass) revertBatch(ctx context.Context, keys []*changedKey) error {
-	for transactionKeyCount := len(keys); len(keys) > 0; transactionKeyCount = 1 {
+func (p *pass) revertBatch(ctx context.Context, batch keyRange) error {
+	for isRetry := false; ; isRetry = true {
+		keys := slices.DeleteFunc(slices.Clone(batch), func(key *changedKey) bool { return key.isFinished })
+		if len(keys) == 0 {
+			return nil
+		}
 		if err := p.limiter.WaitN(ctx, len(keys)); err != nil {
 			return err
 		}
-		if err := classifyKeys(ctx, p.client, p.clock, keys); err != nil {
+		err := classifyKeys(ctx, p.client, p.clock, keys)
+		if err == nil && !p.Overwrites {
+			err = p.findEarlierReverts(ctx, batch)
+		}
+		if err != nil {
 			return err
 		}
 		if err := p.writeConflicts(keys); err != nil {
 			return fmt.Errorf("write the conflicts: %w", err)
 		}
-		var finished, unwritten []*changedKey
+		var finished []*changedKey
 		for _, key := range keys {
-			if p.needsWrite(key) && !p.isDryRun {
-				unwritten = append(unwritten, key)
-			} else {
+			if key.isFinished = p.isDryRun || !p.needsWrite(key); key.isFinished {
 				finished = append(finished, key)
 			}
 		}
-		written, refused, err := writeKeys(ctx, p.client, unwritten, transactionKeyCount)
+		written, err := p.writeKeys(ctx, batch, isRetry)
 		p.countKeys(append(finished, written...))
 		if err != nil {
 			return err
 		}
-		keys = refused
 	}
-	return nil
 }
 
 func (p *pass) needsWrite(key *changedKey) bool {
-	return key.state == stateBad || key.state == stateConflict && p.Overwrites
+	return key.state == stateBad || key.state == stateConflict && p.Overwrites && key.refusalCount < maxRefusalCount
 }
 
-func (p *pass) writeConflicts(keys []*changedKey) (err error) {
+func (p *pass) writeConflicts(keys []*changedKey) error {
 	var lines []byte
+	isOverwriting := p.Overwrites && !p.isDryRun
 	for _, key := range keys {
 		if key.state == stateConflict && p.Conflicts != nil {
-			lines = key.appendConflictLine(lines, p.Overwrites && !p.isDryRun)
+			lines = key.appendConflictLine(lines, isOverwriting && p.needsWrite(key))
 		}
 	}
-	if len(lines) > 0 {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		_, err = p.Conflicts.Write(lines)
+	if len(lines) == 0 {
+		return nil
 	}
-	return err
+	// An os.File serializes its writes.
+	if _, err := p.Conflicts.Write(lines); err != nil || !isOverwriting {
+		return err
+	}
+	return durable.Sync(p.Conflicts)
 }
 
 func (p *pass) countKeys(keys []*changedKey) {
@@ -190,6 +209,8 @@ func (p *pass) countKeys(keys []*changedKey) {
 		switch {
 		case key.state == stateGood:
 			result.UnchangedKeyCount++
+		case key.state == stateRevertedEarlier:
+			result.EarlierKeyCount++
 		case !p.needsWrite(key):
 			result.ConflictKeyCount++
 		default:

@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/tooling/revert"
+)
+
+// revertFixture has the keys key:0 to key:19 with the value "good" in From, and "bad" in To.
+type revertFixture struct {
+	*clustertest.Cluster
+	revert.Options
+	t      *testing.T
+	client *redis.ClusterClient
+}
+
+func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture {
+	t.Parallel()
+	f := &revertFixture{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 1}), t: t}
+	f.client = f.NewClient()
+	source, err := repository.Open(t.Context(), f.Repository, repository.Options{})
+	f.Must(err)
+	writeCut := func(value string, timeToLive time.Duration) *contents.Snapshot {
+		for index := range 20 {
+			f.Must(f.client.Set(t.Context(), fmt.Sprint("key:", index), value, timeToLive).Err())
+		}
+		opened, err := contents.Open(t.Context(), source, f.MustCreateSnapshot().ID)
+		f.Must(err)
+		return opened
+	}
+	f.Options = revert.Options{From: writeCut("good", 0), To: writeCut("bad", badTimeToLive), KeysPerSecond: 1000, ClusterVersion: base.MaxClusterVersion, ReportProgress: func(*revert.Result) {}}
+	return f
+}
+
+// revertKeys calls race between the first read and the first write.
+func (f *revertFixture) revertKeys(race func()) *revert.Result {
+	var once sync.Once
+	reverter := batchclient.New(redis.ClusterOptions{Addrs: f.ListClientAddresses(), Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
+		connection, err := net.Dial(network, address)
+		return interceptedConnection{connection, func([]byte) { once.Do(race) }}, err
+	}}, 1, "revert")
+	defer reverter.Close()
+	result, err := revert.RevertKeys(clustertest.NewContext(f.t), reverter, f.Options)
+	f.Must(err)
+	return result
+}
+
+func TestRevertKeepsAWriteOfOnlyTheExpiryTime(t *testing.T) {
+	f := newRevertFixture(t, time.Hour)
+	f.Must(f.client.Persist(t.Context(), "key:0").Err())
+	result := f.revertKeys(func() { f.client.Expire(t.Context(), "key:1", 2*time.Hour) })
+	if timeToLive := f.client.TTL(t.Context(), "key:1").Val(); result.ConflictKeyCount != 2 || result.RevertedKeyCount != 18 || timeToLive <= time.Hour {
+		t.Errorf("result = %+v and TTL of key:1 = %v, expected 2 conflicts among 20 keys, and over an hour", result, timeToLive)
+	}
+}
+
+func TestRevertBringsBackKeysThatExpiredAfterTheBadCut(t *testing.T) {
+	f := newRevertFixture(t, 10*time.Second)
+	clustertest.WaitUntil(t, func() error {
+		if count, err := f.client.DBSize(t.Context()).Result(); count > 0 || err != nil {
+			return fmt.Errorf("key count = %d with error %v, expected 0", count, err) //nolint:errorlint // err may be nil.
+		}
+		return nil
+	})
+	if result := f.revertKeys(func() {}); result.RevertedKeyCount != 20 {
+		t.Errorf("result = %+v, expected 20 reverted keys", result)
+	}
+}
+
+func TestRevertRecordsTheValueThatItOverwrites(t *testing.T) {
+	f, path := newRevertFixture(t, 0), filepath.Join(t.TempDir(), "conflicts")
+	file, err := revert.OpenConflictsFile(path)
+	f.Must(err)
+	defer file.Close()
+	f.Overwrites, f.Conflicts = true, file
+	f.Must(f.client.Set(t.Context(), "key:0", "first", 0).Err())
+	result := f.revertKeys(func() { f.client.Set(t.Context(), "key:0", "second", 0) })
+	if lines, _ := os.ReadFile(path); result.RevertedKeyCount != 20 || !strings.Contains(string(lines), `"live":{"value":"second"}`) {
+		t.Errorf("result = %+v with the conflicts %s, expected 20 reverted keys and the second value", result, lines)
+	}
+}
+
+func TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Must(f.client.Set(t.Context(), "key:3", "later", 0).Err())
+	f.revertKeys(func() {})
+	f.Must(f.client.Set(t.Context(), "key:4", "later", 0).Err())
+	f.Must(f.client.Set(t.Context(), "key:5", "bad", 0).Err())
+	if result := f.revertKeys(func() {}); result.ConflictKeyCount != 1 || result.EarlierKeyCount != 1 || result.RevertedKeyCount != 1 || f.client.Get(t.Context(), "key:5").Val() != "good" {
+		t.Errorf("result = %+v, expected key:3 as a conflict, key:4 as reverted earlier, and key:5 reverted again", result)
+	}
+}
+
+func TestRevertKeepsALowRate(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.KeysPerSecond = 10
+	startTime := time.Now()
+	if f.revertKeys(func() {}); time.Since(startTime) < time.Second {
+		t.Errorf("20 keys took %v at 10 keys a second, expected at least 1 s", time.Since(startTime))
+	}
+}

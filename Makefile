@@ -5,7 +5,7 @@ NODE_SIMULATION = go test -tags nodesim -ldflags=-checklinkname=0 ./internal/too
 NODE_SEEDS ?= 1000
 FUZZ_TIME ?= 10s
 SOAK_DURATION ?= 1h
-VERSION ?= 0.2.1
+VERSION ?= 0.3.1
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 .PHONY: build test test-race test-race-all test-external test-faults lint simulate simulate-nodes fuzz soak bench bench-peers plots release clean

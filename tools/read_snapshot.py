@@ -224,15 +224,17 @@ def reduce_chain(pieces):
 def read_chains(repository, manifest):
     """Returns the chain of each shard, the clock in its newest entry, and whether it inherits its base."""
     clocks = [0] * manifest["shard_count"]
-    chains, applied_indexes = [[] for _ in range(manifest["shard_count"])], [STAGED_INDEX if "parent" in manifest else 0] * manifest["shard_count"]
-    inherits_base = ["parent" in manifest] * manifest["shard_count"]
+    chains, applied_indexes = [[] for _ in range(manifest["shard_count"])], [STAGED_INDEX] * manifest["shard_count"]
+    inherits_base = [True] * manifest["shard_count"]
+    has_gap = [False] * manifest["shard_count"]
     for table in manifest["tables"]:
         location = Piece(None, 0, table["size"], table["root_length"], bytes.fromhex(table["root_hash"]), 0, 0)
         entries = [Decoder(value) for _, value in read_piece(read_object(repository, table["id"], table["name"]), location)]
         require(len(entries) == len(chains), "a shard table and the manifest differ in shard count")
         for index, entry in enumerate(entries):
             shard_id, after_index, applied_index, _, _, clocks[index] = entry.read_uvarints(6)
-            require(shard_id == index + 1 and after_index <= applied_indexes[index], f"the chain of shard {index + 1} has a gap")
+            require(shard_id == index + 1, "the entries of a shard table are out of order")
+            has_gap[index] = after_index > 0 and (has_gap[index] or after_index > applied_indexes[index])
             applied_indexes[index] = applied_index
             if after_index == 0:
                 chains[index], inherits_base[index] = [], False
@@ -241,6 +243,8 @@ def read_chains(repository, manifest):
                 entry.read_uvarint()  # header bytes
                 chains[index].append(read_piece_fields(entry, pack)._replace(after_index=entry.read_uvarints(2)[0]))
     inherits_base = [inherits and all(piece.after_index for piece in pieces) for pieces, inherits in zip(chains, inherits_base)]
+    for index, is_broken in enumerate(has_gap):
+        require(not is_broken and ("parent" in manifest or not inherits_base[index]), f"the chain of shard {index + 1} has a gap")
     return list(zip(map(reduce_chain, chains), clocks, inherits_base))
 
 

@@ -41,6 +41,9 @@ command line. A node that dies is not restarted. An existing DIR is reopened wit
 					}
 				}
 			}
+			if getIfChanged(command, "repository", options.Repository) == nil { // An exported one is another cluster's.
+				options.Repository = ""
+			}
 			options.ServerArguments = func(int) []string { return serverArguments }
 			return runDev(command, options)
 		},

@@ -87,6 +87,9 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 		return nil, usageError{err}
 	}
 	manifest, err := repository.NewSelector(source).Resolve(command.Context(), selector, f.sourceCluster)
+	if err == nil {
+		err = repository.NewSelector(source).CheckTimeIsCovered(command.Context(), selector, manifest)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,12 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,4 +43,18 @@ func addSelectionFlags(command *cobra.Command) *selectionFlags {
 
 func (f *selectionFlags) getScanOptions(display *progress) contents.ScanOptions {
 	return contents.ScanOptions{Prefixes: f.prefixes, Patterns: f.patterns, Progress: reportSlots(display)}
+}
+
+// checkSelectsKey returns an error if the flags select no key of snapshot, as a misspelt prefix does.
+func (f *selectionFlags) checkSelectsKey(ctx context.Context, snapshot *contents.Snapshot) error {
+	if len(f.prefixes)+len(f.patterns) == 0 {
+		return nil
+	}
+	reader, writer := io.Pipe()
+	_ = reader.Close() // The first row ends the dump.
+	_, err := snapshot.Dump(ctx, contents.ScanOptions{Prefixes: f.prefixes, Patterns: f.patterns}, writer)
+	if errors.Is(err, io.ErrClosedPipe) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("--prefix and --match select no key of %s, so nothing was compared", snapshot.Manifest.ID))
 }

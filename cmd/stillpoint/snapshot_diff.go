@@ -31,7 +31,7 @@ array "changes" of one document. Without --exit-code, the exit status is 0 wheth
 	flags := &diffFlags{before: addCutFlags(command), selection: addSelectionFlags(command)}
 	command.Flags().StringVar(&flags.afterLocation, "after-repository", "", "`location` of the repository with AFTER_ID, if it is another one")
 	command.Flags().BoolVar(&flags.ignoresExpired, "ignore-expired", false, "leave out the removed keys whose expiry time had passed at AFTER_ID")
-	command.Flags().BoolVar(&flags.failsOnDifference, "exit-code", false, "exit with 1 if any key differs")
+	command.Flags().BoolVar(&flags.failsOnDifference, "exit-code", false, "exit with 1 if any key differs, or if --prefix and --match select none")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.before.withRepository(command, func(source *repository.Repository) error {
 			before, err := flags.before.openSnapshot(command, source, arguments[0])
@@ -40,7 +40,7 @@ array "changes" of one document. Without --exit-code, the exit status is 0 wheth
 			}
 			compareWith := func(after *contents.Snapshot) error { return runSnapshotDiff(command, before, after, flags) }
 			if flags.afterLocation != "" {
-				afterFlags := repositoryFlags{location: flags.afterLocation, keyFiles: flags.before.keyFiles}
+				afterFlags := repositoryFlags{location: flags.afterLocation, keyFiles: flags.before.keyFiles, allowsPartial: flags.before.allowsPartial}
 				return afterFlags.withSnapshot(command, arguments[1], compareWith)
 			}
 			after, err := flags.before.openSnapshot(command, source, arguments[1])
@@ -85,10 +85,13 @@ func runSnapshotDiff(command *cobra.Command, before, after *contents.Snapshot, f
 	default:
 		command.PrintErrf("%d added, %d removed, %d changed\n", counts.AddedCount, counts.RemovedCount, counts.ChangedCount)
 	}
-	if count := counts.AddedCount + counts.RemovedCount + counts.ChangedCount; err == nil && flags.failsOnDifference && count > 0 {
+	if err != nil || !flags.failsOnDifference {
+		return err
+	}
+	if count := counts.AddedCount + counts.RemovedCount + counts.ChangedCount; count > 0 {
 		return fmt.Errorf("%d keys differ between %s and %s", count, before.Manifest.ID, after.Manifest.ID)
 	}
-	return err
+	return flags.selection.checkSelectsKey(command.Context(), before)
 }
 
 // arrayElementWriter turns whole lines of JSON into the elements of a JSON array.

@@ -47,9 +47,12 @@ they go to stdout, with the file's SHA-256. Output on stdout is complete only if
 		Args: cobra.ExactArgs(1),
 	}
 	flags, selection := addCutFlags(command), addSelectionFlags(command)
-	format := command.Flags().String("format", "jsonl", "output `format`: jsonl, csv or parquet")
+	format := command.Flags().String("format", "jsonl", "output `format`: jsonl, csv or parquet; such an extension of --output also selects it")
 	path := command.Flags().String("output", "", "write to this `file`, which appears only when it is complete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if extension := strings.ToLower(strings.TrimPrefix(filepath.Ext(*path), ".")); dumpFormats[extension] != nil && !command.Flags().Changed("format") {
+			*format = extension
+		}
 		dump := dumpFormats[strings.ToLower(*format)]
 		if dump == nil {
 			return newUsageError("--format is %q, expected jsonl, csv or parquet", *format)

@@ -23,6 +23,11 @@ Without a policy, no snapshot is deleted.`,
 		if err != nil {
 			return err
 		}
+		for name, count := range map[string]*int{"keep-last": &retention.KeepLast, "keep-hourly": &retention.KeepHourly, "keep-daily": &retention.KeepDaily, "keep-monthly": &retention.KeepMonthly} {
+			if getIfChanged(command, name, *count) == nil {
+				*count = 0
+			}
+		}
 		if err := retention.Validate(); err != nil {
 			return usageError{err}
 		}

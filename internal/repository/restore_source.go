@@ -46,19 +46,41 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 	if limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
 		return manifest, nil
 	}
-	next, isInGap := head.findGap(limit, manifest, idlePointInterval)
+	if next, isInGap := head.findGap(limit, manifest, idlePointInterval); isInGap && next.ID != "" {
+		return Manifest{}, newGapError(selector, manifest, limit, fmt.Sprintf("the next recovery point is %s, cut at %s", next.ID, next.CutTime.Format(time.RFC3339Nano)))
+	}
+	return manifest, s.checkNotAfterLastPoint(ctx, selector, manifest, limit)
+}
+
+// CheckTimeIsCovered fails if selector is a time long after selected, at which a recovery point was due and none has followed.
+func (s Selector) CheckTimeIsCovered(ctx context.Context, selector string, selected Manifest) error {
+	text, isTime := strings.CutPrefix(selector, "@")
+	limit, _ := ParseTime(text) // Resolve has checked it.
+	if !isTime || limit.Equal(maxTime) || limit.Sub(selected.CutTime) <= idlePointInterval+maxPointDelay {
+		return nil
+	}
+	return s.checkNotAfterLastPoint(ctx, selector, selected, limit)
+}
+
+// checkNotAfterLastPoint fails if a recovery point was due between selected and limit, and its series has no later one.
+func (s Selector) checkNotAfterLastPoint(ctx context.Context, selector string, selected Manifest, limit time.Time) error {
+	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(selected.ID))
+	if err != nil {
+		return fmt.Errorf("resolve %s: %w", selector, err)
+	}
+	next, isInGap := head.findGap(limit, selected, idlePointInterval)
 	if isInGap && next.ID == "" {
-		next, isInGap = head.findGap(limit, manifest, max(s.readPointInterval(ctx, head), idlePointInterval))
+		next, isInGap = head.findGap(limit, selected, max(s.readPointInterval(ctx, head), idlePointInterval))
 	}
-	if !isInGap {
-		return manifest, nil
+	if isInGap && next.ID == "" {
+		return newGapError(selector, selected, limit, "no later recovery point exists in this series")
 	}
-	later := "no later recovery point exists in this series"
-	if next.ID != "" {
-		later = fmt.Sprintf("the next recovery point is %s, cut at %s", next.ID, next.CutTime.Format(time.RFC3339Nano))
-	}
-	return Manifest{}, fmt.Errorf("resolve %s: %w: the last cut before it is %s, which is %v older, and %s; restore a cut by its id",
-		selector, ErrTimeInGap, manifest.ID, limit.Sub(manifest.CutTime).Round(time.Second), later)
+	return nil
+}
+
+func newGapError(selector string, selected Manifest, limit time.Time, detail string) error {
+	return fmt.Errorf("resolve %s: %w: the last cut before it is %s, which is %v older, and %s; give a cut by its id",
+		selector, ErrTimeInGap, selected.ID, limit.Sub(selected.CutTime).Round(time.Second), detail)
 }
 
 // checkNotDamaged fails if the repository records damage of cut: in a failure record if it is a snapshot, and

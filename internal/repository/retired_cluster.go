@@ -52,7 +52,7 @@ func (c *RetiredCluster) ResolveID(ctx context.Context, selector string) (string
 	if _, _, err := ParseID(selector); err == nil {
 		return selector, nil
 	}
-	manifest, err := NewSelector(c.repository).ResolveUserSelector(ctx, selector, c.ID)
+	manifest, err := NewSelector(c.repository).Resolve(ctx, selector, c.ID)
 	return manifest.ID, err
 }
 
@@ -84,7 +84,7 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 	if err := c.finishHead(ctx); err != nil {
 		return err
 	}
-	manifest, err := NewSelector(c.repository).ResolveUserSelector(ctx, selector, c.ID)
+	manifest, err := NewSelector(c.repository).Resolve(ctx, selector, c.ID)
 	if err == nil {
 		err = checkOwnID(c.ID, manifest.ID)
 	}

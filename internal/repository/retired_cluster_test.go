@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestRetiredClusterFinishesAnInterruptedDeletionFirst(t *testing.T) {
@@ -49,4 +50,17 @@ func TestRetiredClusterKeepsTheNewestSnapshotOfFormat1WithoutItsManifest(t *test
 		mustSucceed(t, err)
 	}
 	mustSucceed(t, target.ListObjects(ctx, absentID+"/", func(object Object) error { return errors.New(object.getPath() + " was not deleted") }))
+}
+
+func TestRetiredClusterRefusesATimeThatALaterSeriesCovers(t *testing.T) {
+	c, _ := newMapCluster(t)
+	c.publishCut(KindManual)
+	successor := newModelCluster(t, c.target, NewForkID("c", 1), 2)
+	successor.now = c.now.Add(time.Minute)
+	successor.publishCut(KindManual)
+	cluster, err := OpenRetiredCluster(t.Context(), c.target, "c", "auditor")
+	mustSucceed(t, err)
+	if err := cluster.AddHold(t.Context(), "@now", "audit"); !errors.Is(err, ErrAmbiguous) {
+		t.Errorf("AddHold = %v, expected %v", err, ErrAmbiguous)
+	}
 }

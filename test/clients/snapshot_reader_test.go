@@ -169,3 +169,28 @@ func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T)
 		}
 	}
 }
+
+func TestPythonReaderReadsCutsWhoseShardsHaveReplacedAnInheritedBase(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2})
+	client := cluster.NewClient()
+	createSnapshot := func() string {
+		pipeline := client.Pipeline()
+		for index := range 1000 {
+			pipeline.Set(t.Context(), fmt.Sprint("key:", index), strings.Repeat(fmt.Sprint(rand.Uint64()), 50), 0)
+		}
+		_, err := pipeline.Exec(t.Context())
+		cluster.Must(err)
+		return cluster.MustCreateSnapshot().ID
+	}
+	cluster.MustRunAdmin("restore", createSnapshot(), "--replace")
+	cluster.MustBecomeHealthy()
+	for range 6 {
+		id := createSnapshot()
+		output, err := runPythonReader(t, cluster.Repository, id)
+		cluster.Must(err)
+		if actual, expected := clustertest.DecodeJSON[devcluster.Verification](t, output), cluster.MustVerifySnapshot(id); actual != expected {
+			t.Fatalf("the Python reader computed %+v, expected %+v", actual, expected)
+		}
+	}
+}

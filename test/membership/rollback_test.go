@@ -241,6 +241,12 @@ func TestRootLeavesTheDataDirectoryToItsOwner(t *testing.T) {
 	if output := c.MustRun("node", "dump", "--data-dir", directory); !bytes.Contains(output, []byte(`"value":"value"`)) {
 		t.Errorf("dump = %s, expected the key", output)
 	}
+	currentPath, divergedPath := filepath.Join(directory, "current"), filepath.Join(directory, "diverged")
+	c.Must(os.Rename(currentPath, divergedPath))
+	if output := c.MustRun("node", "dump", "--data-dir", divergedPath); !bytes.Contains(output, []byte(`"value":"value"`)) {
+		t.Errorf("dump of the state that was moved aside = %s, expected the key", output)
+	}
+	c.Must(os.Rename(divergedPath, currentPath))
 	setFlag(node, "--data-dir", directory)
 	_, err = c.Run(clustertest.NewContext(t), node.Command[1:]...)
 	requireFailure(t, err, 1, "run the server as that user")

@@ -92,6 +92,8 @@ func TestConfinedUserSeesNoOtherKey(t *testing.T) {
 		}
 		return err
 	})
+	_, err := cluster.RunAdmin(ctx, "pause-writes", "--except-user", "loyality")
+	expectFailure(t, err, "not in the users file")
 	addUser("--all-keys")
 	clustertest.WaitUntil(t, func() error { return confined.Set(ctx, "acct:1", 0, 0).Err() })
 }

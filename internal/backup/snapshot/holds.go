@@ -84,6 +84,9 @@ func (c *coordinator) resolveCut(ctx context.Context, stored *catalog.Catalog, s
 	}
 	defer func() { _ = store.Close() }()
 	manifest, err := repository.NewSelector(store).ResolveUserSelector(ctx, selector, stored.Series)
+	if err == nil {
+		err = repository.NewSelector(store).CheckTimeIsCovered(ctx, selector, manifest)
+	}
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot or recovery point %.100q: %v", selector, err)
 	} else if errors.Is(err, repository.ErrTimeInGap) {

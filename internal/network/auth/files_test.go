@@ -46,3 +46,10 @@ func TestFailedReloadIsReportedUntilItSucceeds(t *testing.T) {
 		expectPendingCount(0)
 	})
 }
+
+func TestUsersFileMayHaveCarriageReturnsAsLineEnds(t *testing.T) {
+	accounts, err := parseAccounts("# comment\rreader:read:" + newTestAccount(t, "any", "test-password", RoleRead).PasswordHash + "\r")
+	if err != nil || len(accounts) != 1 {
+		t.Errorf("accounts = %+v with error %v, expected one", accounts, err)
+	}
+}

@@ -109,6 +109,7 @@ type malformedFileError struct {
 var wordPattern = regexp.MustCompile(`[A-Za-z0-9_.@-]+`)
 
 func parseAccounts(text string) ([]Account, error) {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	var accounts []Account
 	var malformed malformedFileError
 	isDefined := map[string]bool{}

@@ -95,6 +95,11 @@ func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordin
 	if coordinator == nil {
 		return WritePauseResult{}, system.ErrNotCoordinator
 	}
+	for _, name := range pause.ExemptUsers {
+		if users := s.Security.Users; users != nil && !users.HasUser(name) {
+			return WritePauseResult{}, admin.Errorf(admin.ErrInvalid, "the exempt user %.64q is not in the users file; writes were not paused", name)
+		}
+	}
 	pause.User, pause.Time = admin.GetUserName(ctx), time.Now().UTC()
 	document, err := json.Marshal(pause)
 	if err != nil || len(document) > maxWritePauseBytes {

@@ -27,7 +27,7 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 	if err := datadir.SwitchToOwner(dataDirectory); err != nil {
 		return err
 	}
-	directory, identity, err := datadir.LockExisting(dataDirectory)
+	directory, identity, err := datadir.LockForReading(dataDirectory)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,7 @@ func (i Identity) GetClusterID() string { return cmp.Or(i.ForkClusterID, i.Clust
 // Directory is a locked data directory.
 type Directory struct {
 	path       string
+	statePath  string
 	lockFile   vfs.File
 	fileSystem vfs.FS
 }
@@ -93,18 +94,36 @@ func LockOn(fileSystem vfs.FS, path string) (*Directory, error) {
 		_ = lockFile.Close()
 		return nil, fmt.Errorf("lock data directory %s: another server is using it: %w", path, err)
 	}
-	return &Directory{path: path, lockFile: lockFile, fileSystem: fileSystem}, nil
+	return &Directory{path: path, statePath: GetStatePath(path, ""), lockFile: lockFile, fileSystem: fileSystem}, nil
 }
 
 // LockExisting is Lock for a directory that must already hold a node's complete state.
 func LockExisting(path string) (*Directory, Identity, error) {
-	if _, err := os.Stat(filepath.Join(path, currentName, identityName)); err != nil {
+	return lockState(path, GetStatePath(path, ""))
+}
+
+// LockForReading is LockExisting, except that path may also be a state that was quarantined or moved aside.
+func LockForReading(path string) (*Directory, Identity, error) {
+	resolved, _ := filepath.EvalSymlinks(path) // LockExisting reports a missing path.
+	resolved, _ = filepath.Abs(resolved)
+	if _, err := os.Stat(filepath.Join(path, identityName)); err != nil {
+		return LockExisting(path)
+	}
+	if filepath.Base(resolved) == currentName { // A server locks the parent.
+		return LockExisting(filepath.Dir(resolved))
+	}
+	return lockState(path, path)
+}
+
+func lockState(path, statePath string) (*Directory, Identity, error) {
+	if _, err := os.Stat(filepath.Join(statePath, identityName)); err != nil {
 		return nil, Identity{}, fmt.Errorf("%s is not a data directory: %w", path, err)
 	}
 	directory, err := Lock(path)
 	if err != nil {
 		return nil, Identity{}, err
 	}
+	directory.statePath = statePath
 	identity, err := directory.LoadIdentity()
 	if err != nil {
 		return nil, identity, errors.Join(err, directory.Close())
@@ -122,7 +141,7 @@ func (d *Directory) GetFileSystem() vfs.FS { return d.fileSystem }
 func (d *Directory) GetRootPath() string { return d.path }
 
 // GetPath returns the path of name inside the node's current state, which Quarantine moves as a whole.
-func (d *Directory) GetPath(name string) string { return GetStatePath(d.path, name) }
+func (d *Directory) GetPath(name string) string { return filepath.Join(d.statePath, name) }
 
 // GetStatePath is GetPath for a data directory that another process may have locked.
 func GetStatePath(path, name string) string { return filepath.Join(path, currentName, name) }

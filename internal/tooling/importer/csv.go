@@ -21,6 +21,9 @@ var columnNames = []string{"key", "key_base64", "value", "value_base64", "expire
 // dumpColumnNames is the header of a dump. Only there can a blank row be a record.
 var dumpColumnNames = []string{"key", "value", "key_base64", "value_base64", "expires_at", "expires_at_ms"}
 
+// maxColumnNameBytes allows for white space.
+const maxColumnNameBytes = 64
+
 var errAmbiguousBlankRow = errors.New("the row is blank, or a key of only white space in a dump of version 0.2.0; " +
 	"delete the row, or dump the snapshot again with this version")
 
@@ -53,7 +56,7 @@ func newCSVDecoder(input io.Reader, delimiter rune, timeZone *time.Location) (*c
 	// encoding/csv would also trim empty cells.
 	d.rows.TrimLeadingSpace = delimiter != '\t' && len(header) > 1 && strings.HasPrefix(header[1], " ")
 	for _, name := range header {
-		d.header = append(d.header, strings.Join(strings.Fields(strings.ToLower(name)), "_"))
+		d.header = append(d.header, normalizeColumnName(name))
 	}
 	if err != nil || !d.hasColumn("key") && !d.hasColumn("key_base64") {
 		return nil, errors.New(`unknown format: expected a CSV header such as "key,value" in the first line, JSON Lines, a JSON array or an RDB file, uncompressed`)
@@ -68,6 +71,26 @@ func newCSVDecoder(input io.Reader, delimiter rune, timeZone *time.Location) (*c
 		}
 	}
 	return d, nil
+}
+
+func normalizeColumnName(name string) string {
+	return strings.Join(strings.Fields(strings.ToLower(strings.TrimPrefix(name, "\ufeff"))), "_")
+}
+
+// isHeader reports whether row names only columns, in any order.
+func (d *csvDecoder) isHeader(row []string) bool {
+	var names []string
+	for _, cell := range row {
+		if len(cell) > maxColumnNameBytes {
+			return false
+		}
+		name := normalizeColumnName(cell)
+		if !d.hasColumn(name) || slices.Contains(names, name) && name != "" {
+			return false
+		}
+		names = append(names, name)
+	}
+	return true
 }
 
 func (d *csvDecoder) hasColumn(name string) bool { return slices.Contains(d.header, name) }
@@ -98,6 +121,9 @@ func (d *csvDecoder) decodeRecord() (Record, error) {
 func (d *csvDecoder) parseRow(row []string) (Record, error) {
 	if len(row) != len(d.header) {
 		return Record{}, fmt.Errorf("found %d cells, expected the header's %d", len(row), len(d.header))
+	}
+	if d.isHeader(row) {
+		return Record{}, errors.New("the row repeats the header; import each file on its own or, if it is a record, use JSON Lines")
 	}
 	for index, cell := range row {
 		if !utf8.ValidString(cell) {

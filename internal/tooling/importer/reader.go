@@ -91,6 +91,8 @@ func selectDecoder(input io.Reader, timeZone *time.Location) (decoder, error) {
 	}
 	start = bytes.TrimSpace(start)
 	switch {
+	case len(start) == 0 && err != nil:
+		return nil, errors.New("the input is empty")
 	case len(start) == 0 || start[0] == '{':
 		return newLineDecoder(text, timeZone), nil
 	case start[0] == '[':

@@ -131,6 +131,8 @@ func TestMalformedFileIsRefused(t *testing.T) {
 		"\xff\xfe" + strings.Join(strings.Split("key,value\na,", ""), "\x00") + "\x00\x00\xd8\n\x00": "line 2",
 		"acct:1,500\n":                               "expected a CSV header",
 		"key,value,ttl\n":                            `column "ttl"`,
+		"key,value\na,1\n\ufeffValue,Key\n":          "line 3: the row repeats the header",
+		" \n":                                        "the input is empty",
 		"key,value,key\n":                            "twice",
 		"key,value\na,1,000\n":                       "line 2: found 3 cells",
 		"key,value,\na,1,000\n":                      "column 3 has no name",

@@ -18,7 +18,7 @@ The resend has the bytes of a `MULTI` that never had a watch. So some of those m
 | Only if that watch's connection is known to have ended | The client can see the break first. |
 | **If that watch has failed, and is not finished within 50 ms** | Chosen. Only this one was built. |
 
-## The rule
+## The rule of 0.3.0
 
 From cluster version 4 on, a watch has its user in its record, and stays after it has failed. The leader lists the user's watches on those keys of an `EXEC` that it does not watch itself,
 and waits up to 50 ms for them to end. A watch that its own connection finishes was not lost. Later watches do not count, so the `EXEC` cannot starve. The command names the watches that
@@ -42,3 +42,26 @@ All 12 cases now leave the key unchanged, and the next attempt succeeds. On one 
 A watched transaction now logs a third small command, which releases the watch and which nothing waits for. A plain `MULTI` on a key with an idle watcher can take 50 ms longer.
 
 Not covered: a `MULTI` that names none of its watched keys, a resend after the retention, and a proxy that drops a reply but keeps its connection to the node open.
+
+## The rules of 0.3.1
+
+The rule above guessed which `EXEC` is a resend, and whether a client has its reply. Bugs 2035 to 2041 were mostly wrong guesses. Cluster version 5 makes none:
+
+1. An unwatched `EXEC` that writes never runs while an earlier watch of its user and slot is open. A watched one is checked only for the keys that it names without watching them.
+2. A watched `EXEC` replaces its watches by a digest of its commands. An identical unwatched one of that user on another connection is refused. Only time deletes a digest.
+3. A refusal fences its digest, so that the delayed original gets null. Otherwise `TRYAGAIN` would be false.
+4. A restore keeps the effect of both.
+
+`models/watch/resent_exec.py` searches two breaks, a client that notices first, pipelining, lost replies, two watches, a `TXN`, a change of leader and a restore. It also rejects these variants:
+
+| Variant | Violation |
+|---|---|
+| A check by key, or an exemption for older connections | Lost update |
+| A later request, a TCP acknowledgement or both as proof of delivery | Double execution |
+| The resend consumes intact watches | Lost update |
+| The resend runs on intact watches and stores its digest | None, but repeated plain `MULTI`s would get `UNKNOWN`, which is not retryable |
+
+Digests are on disk, in buckets of 4 minutes that are discarded whole. They share the record kind of evidence, so no backup has them and no repository format has changed. Each replica times watches and buckets with its own
+monotonic clock, so a change of leader does not start every period again. Only the summary of a restore ends by the wall clock.
+
+A watched `EXEC` does not wait for a watch whose own `EXEC` has arrived. Two transfers in opposite directions would otherwise wait for each other until the timeout.

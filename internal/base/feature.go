@@ -20,6 +20,9 @@ const (
 	// FeatureWatchOwners is the user in a watch, and the EXEC that is checked against that user's watches.
 	FeatureWatchOwners Feature = 4
 
+	// FeatureExecDigests is the digest that replaces the watches of an EXEC, its fence, and the watches that a restore keeps.
+	FeatureExecDigests Feature = 5
+
 	// FeatureStartClaims is the claim that a quorum of witnesses accepts before a process votes.
 	FeatureStartClaims Feature = 4
 

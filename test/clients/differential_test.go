@@ -9,12 +9,14 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -96,6 +98,9 @@ func (g *commandGenerator) generateCommand(templates []string) (arguments []stri
 	}
 	if arguments[0] == "WATCH" && !g.usesWatch {
 		return []string{"UNWATCH"}
+	}
+	if g.usesWatch && slices.Contains(arguments, "AUTH") { // Only Stillpoint has users then.
+		return []string{"PING"}
 	}
 	if g.IntN(60) == 0 && len(arguments) > 1 && !slices.Contains([]string{"SCAN", "HELLO", "COMMAND"}, arguments[0]) {
 		arguments = arguments[:len(arguments)-1]
@@ -200,15 +205,37 @@ func startValkey(t *testing.T) (address string) {
 	return address
 }
 
+// addUsers turns on authentication in options, and returns the AUTH command of each of names.
+func addUsers(t *testing.T, options *devcluster.Options, names ...string) (logins [][]string) {
+	const password = "password-of-the-test"
+	directory := t.TempDir()
+	usersPath, passwordPath := filepath.Join(directory, "users"), filepath.Join(directory, "password")
+	var accounts []auth.Account
+	for _, name := range names {
+		account, err := auth.NewAccount(name, password, auth.RoleAdmin)
+		if err != nil {
+			t.Fatal(err)
+		}
+		accounts, logins = append(accounts, account), append(logins, []string{"AUTH", name, password})
+	}
+	if err := cmp.Or(auth.WriteAccounts(usersPath, accounts), os.WriteFile(passwordPath, []byte(password), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	options.ServerArguments = func(int) []string { return []string{"--users-file", usersPath} }
+	options.AdminArguments = []string{"--user", names[0], "--password-file", passwordPath}
+	return logins
+}
+
 // TestRepliesMatchValkey needs Valkey 9.1. STILLPOINT_TEST_SEED selects other requests.
 func TestRepliesMatchValkey(t *testing.T) {
 	t.Parallel()
 	for _, shardCount := range []int{1, 8} {
-		t.Run(strconv.Itoa(shardCount)+" shards", func(t *testing.T) { compareWithValkey(t, shardCount) })
+		t.Run(strconv.Itoa(shardCount)+" shards", func(t *testing.T) { compareWithValkey(t, shardCount, false, 1000) })
+		t.Run(strconv.Itoa(shardCount)+" shards with WATCH", func(t *testing.T) { compareWithValkey(t, shardCount, true, 2000) })
 	}
 }
 
-func compareWithValkey(t *testing.T, shardCount int) {
+func compareWithValkey(t *testing.T, shardCount int, usesWatch bool, pipelineCount int) {
 	t.Parallel()
 	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("STILLPOINT_TEST_SEED"), "1"), 10, 64)
 	if err != nil {
@@ -216,19 +243,24 @@ func compareWithValkey(t *testing.T, shardCount int) {
 	}
 	// Both slow logs stay empty, because their entries would depend on timing.
 	options := devcluster.Options{NodeCount: 1, ShardCount: shardCount, Environment: []string{"STILLPOINT_SLOWLOG_THRESHOLD=1h"}}
+	var logins [][]string
+	if usesWatch { // Each session has its own user, because the watches of a user refuse its other EXECs.
+		logins = addUsers(t, &options, "first", "second")
+	}
 	addresses := []string{clustertest.Start(t, options).ListClientAddresses()[0], startValkey(t)}
 	// Two sessions take turns, so that one changes the keys that the other watches.
 	var sessions [2][2]serverConnection
 	for session := range sessions {
 		for server, address := range addresses {
 			sessions[session][server] = dialServer(t, address)
+			if server == 0 && usesWatch {
+				sessions[session][server].runPipeline(t, logins[session])
+			}
 			sessions[session][server].runPipeline(t, []string{"HELLO", strconv.Itoa(2 + session)})
 		}
 	}
-	generator, requestCount := commandGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}, 0
-	for pipelineIndex := range 3000 {
-		generator.usesWatch = pipelineIndex >= 1000
-		generator.usesOneSlot = generator.usesWatch && shardCount > 1
+	generator, requestCount := commandGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), usesWatch: usesWatch, usesOneSlot: usesWatch && shardCount > 1}, 0
+	for pipelineIndex := range pipelineCount {
 		session, commands := sessions[generator.IntN(2)], generator.generatePipeline()
 		actual, expected := session[0].runPipeline(t, commands...), session[1].runPipeline(t, commands...)
 		for index := range commands {

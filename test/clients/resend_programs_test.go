@@ -23,9 +23,29 @@ func TestRedisPyResendsOnlyTransfers(t *testing.T) {
 			"set {a}state pending", "multi", "get moved", "exists moved", "txn pay")
 }
 
+// redis-py reconnects like this after LOADING. The MULTI must fail in the client, whatever the server remembers.
+const redisPyReconnectProgram = `
+import sys, redis
+sys.path.insert(0, "python")
+from example import connect
+with connect(sys.argv[1:]).pipeline(transaction=True) as pipeline:
+    pipeline.watch("{guard}watched")
+    pipeline._execution_strategy._transaction_connection.disconnect()
+    try:
+        pipeline.multi()
+        pipeline.set("{guard}written", 1).execute()
+    except redis.WatchError:
+        sys.exit(0)
+sys.exit("the MULTI was sent without its WATCH")
+`
+
+func TestRedisPySendsNoMultiAfterASilentReconnection(t *testing.T) {
+	runBehindRefusingProxy(t, findPython(), "-B", "-c", redisPyReconnectProgram).expectValues(t, map[string]string{"{guard}written": "<nil>"})
+}
+
 func TestIORedisResendsOnlyTransfers(t *testing.T) {
 	runBehindRefusingProxy(t, "node", "node/resends.js").
-		expectValues(t, map[string]string{"{a}state": "paid", "{b}state": "paid", "lost": "x", "lost-pipelined": "x", "watched": "acknowledged", "payee": "1"},
+		expectValues(t, map[string]string{"{a}state": "paid", "{b}state": "paid", "lost": "x", "lost-pipelined": "x", "watched": "acknowledged", "guarded": "<nil>", "payee": "1"},
 			"set {a}state pending", "set {b}state pending", "multi", "txn pay")
 }
 

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -196,6 +197,17 @@ func TestGoRedisRunsAWatchedTransaction(t *testing.T) {
 	}
 	proxy.cluster.Must(setWatchedKey("other"))
 	proxy.expectValues(t, map[string]string{"watched": "<nil>", "other": "1"}, "multi")
+}
+
+// With default settings, Watch returns nil if its last attempt is redirected.
+func TestGoRedisReportsAWatchThatStaysRedirected(t *testing.T) {
+	proxy := startRefusingProxy(t)
+	client, callCount := connectGoRedis([]string{proxy.address}), 0
+	defer func() { _ = client.Close() }()
+	err := client.Watch(clustertest.NewContext(t), func(*redis.Tx) error { callCount++; return nil }, "redirected")
+	if !errors.Is(err, redis.TxFailedErr) || callCount != 0 {
+		t.Errorf("Watch = %v after %d calls of its function, expected TxFailedErr after 0", err, callCount)
+	}
 }
 
 func TestValkeyGoDoesNotRepeatAReadBehindALaterWrite(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -72,21 +71,19 @@ func TestWatchedAndPlainTransactionsOnOneKeyMakeProgress(t *testing.T) {
 	}
 }
 
-// acknowledgementDelay exceeds the time for which Linux delays a TCP acknowledgement.
-const acknowledgementDelay = 250 * time.Millisecond
-
 func TestExecIsNotRepeatedIfItsReplyMayBeLost(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.NewContext(t)
 	other := cluster.NewClient()
 	for key, test := range map[string]struct {
-		isChanged, sendsExec, isClosed bool
-		expectedCode, expectedValue    string
+		isChanged, sendsExec, sendsMulti, isClosed bool
+		expectedCode, expectedValue                string
 	}{
-		"half-open":         {isChanged: true, expectedCode: "TRYAGAIN", expectedValue: "10"},
-		"lost null":         {isChanged: true, sendsExec: true, isClosed: true, expectedCode: "TRYAGAIN", expectedValue: "10"},
-		"lost success":      {sendsExec: true, isClosed: true, expectedCode: "UNKNOWN", expectedValue: "1"},
-		"delivered success": {sendsExec: true, expectedValue: "2"},
+		"half-open":          {isChanged: true, expectedCode: "TRYAGAIN", expectedValue: "10"},
+		"lost null":          {isChanged: true, sendsExec: true, isClosed: true, expectedCode: "TRYAGAIN", expectedValue: "10"},
+		"lost success":       {sendsExec: true, isClosed: true, expectedCode: "UNKNOWN", expectedValue: "1"},
+		"dropped by a proxy": {sendsExec: true, expectedCode: "UNKNOWN", expectedValue: "1"},
+		"pipelined MULTI":    {sendsExec: true, sendsMulti: true, isClosed: true, expectedCode: "UNKNOWN", expectedValue: "1"},
 	} {
 		cluster.Must(other.Set(ctx, key, 0, 0).Err())
 		client := connectToFirstNode(cluster)
@@ -98,13 +95,14 @@ func TestExecIsNotRepeatedIfItsReplyMayBeLost(t *testing.T) {
 		if test.sendsExec {
 			_ = incrementInMulti(ctx, connection, key) // The client is to miss this reply.
 		}
+		if test.sendsMulti {
+			cluster.Must(incrementInMulti(ctx, connection, "next"))
+		}
 		if test.isClosed {
 			cluster.Must(client.Close())
 		}
-		time.Sleep(acknowledgementDelay)
 		err := incrementOnNewConnection(ctx, cluster, key)
-		isExpected := (err == nil) == (test.expectedCode == "") && (err == nil || redis.HasErrorPrefix(err, test.expectedCode))
-		if value := other.Get(ctx, key).Val(); !isExpected || value != test.expectedValue {
+		if value := other.Get(ctx, key).Val(); !redis.HasErrorPrefix(err, test.expectedCode) || value != test.expectedValue {
 			t.Errorf("%s: value = %s after the error %v, expected %s after %q", key, value, err, test.expectedValue, test.expectedCode)
 		}
 		_ = client.Close()

@@ -46,6 +46,8 @@ func (c *Coordinator) Run() {
 			err = c.advanceOperation(ctx, *running)
 		} else if err == nil && state.Retained != nil {
 			err = c.expireRetained(ctx, *state.Retained)
+		} else if err == nil && c.term.GetTopology().Documents[ReplacedWatchesKey] != nil {
+			err = c.expireReplacedWatches(ctx)
 		} else if err == nil {
 			_ = c.Wait(ctx)
 		}
@@ -69,7 +71,7 @@ func (c *Coordinator) advanceOperation(ctx context.Context, operation Operation)
 		err = c.runPhase(ctx, &operation, planned)
 	}
 	if err == nil && operation.State == StateStarting {
-		err = c.switchGeneration(ctx, previous, operation, planned.Layout)
+		err = c.switchGeneration(ctx, previous, operation, planned)
 	} else if err == nil {
 		err = c.changeState(previous, operation, planned)
 	}
@@ -244,10 +246,15 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 
 // switchGeneration records the decision. A node that was replaced or removed since staging is left
 // out of its shards, which package cluster then gives another replica.
-func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next Operation, staged topology.Layout) error {
+func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next Operation, planned storedPlacement) error {
+	replacedWatches, err := c.collectReplacedWatches(ctx, next, planned)
+	if err != nil {
+		return err
+	}
 	if err := c.checkSource(ctx, next.Plan); err != nil {
 		return err
 	}
+	staged := planned.Layout
 	if len(next.Recipients) > 0 {
 		if err := c.Snapshots.AdoptRecipients(ctx, next.Recipients); err != nil {
 			return fmt.Errorf("keep the restored contents encrypted: %w", err)
@@ -267,7 +274,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 		}
 		next.SwitchTime = c.GetWallTime()
 		// The update is refused if one more node leaves just before it.
-		if err := c.changeState(previous, next, storedPlacement{Layout: layout}); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
+		if err := c.changeState(previous, next, storedPlacement{Layout: layout, replacedWatches: replacedWatches}); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
 			return err
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	actionUnfence
 	// actionPing touches no shard.
 	actionPing
+	// actionListWatches needs base.FeatureExecDigests, and a shard that is fenced.
+	actionListWatches shardQueryAction = 16
 )
 
 // ShardQueryRequest asks a node to act on the shards that it leads. A shard query repeats it on every node
@@ -49,6 +51,8 @@ type ShardQueryResponse struct {
 	CheckpointShards []base.ShardID `json:",omitempty"`
 	// UsableBytes is that of Storage.
 	UsableBytes int64 `json:",omitempty"`
+	// Watches answers actionListWatches.
+	Watches kv.ReplacedWatches `json:",omitzero"`
 }
 
 // shardQueryResult accumulates the responses.
@@ -64,6 +68,7 @@ type shardQueryResult struct {
 	nodes        []*topology.Node
 	// checkpointShards has the nodes that have reported any.
 	checkpointShards map[base.NodeID][]base.ShardID
+	watches          kv.ReplacedWatches
 }
 
 func (s *shardQueryResult) isEveryShardSeen() bool { return s.unseenCount == 0 }
@@ -101,11 +106,15 @@ func (s *shardQueryResult) addResponse(node base.NodeID, response ShardQueryResp
 		s.checkpointShards[node] = response.CheckpointShards
 	}
 	s.hasKeys = s.hasKeys || response.HasKeys
+	unseenCount := s.unseenCount
 	for _, shard := range response.Shards {
 		if index := int(shard) - 1; index >= 0 && index < len(s.isSeen) && !s.isSeen[index] {
 			s.isSeen[index] = true
 			s.unseenCount--
 		}
+	}
+	if s.unseenCount < unseenCount {
+		s.watches.Merge(response.Watches)
 	}
 }
 
@@ -176,6 +185,10 @@ func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) 
 	var mutex sync.Mutex
 	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
 		hasKeys, err := c.applyAction(request, replica)
+		var watches kv.ReplacedWatches
+		if request.Action == actionListWatches {
+			watches, err = c.readWatches(replica.Group, request.Epoch)
+		}
 		if err != nil {
 			c.Logger.Debug("restore query skips a shard", "group", replica.Group.String(), "error", err)
 			return nil
@@ -183,6 +196,7 @@ func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) 
 		mutex.Lock()
 		defer mutex.Unlock()
 		response.Shards, response.HasKeys = append(response.Shards, replica.Group.Shard()), response.HasKeys || hasKeys
+		response.Watches.Merge(watches)
 		return nil
 	})
 	return response, err
@@ -200,6 +214,8 @@ func (c *Core) applyAction(request ShardQueryRequest, replica multiraft.ReplicaS
 		return c.fenceShard(replica.Group, request.Epoch)
 	case actionUnfence:
 		return false, c.unfenceShard(replica.Group, request.Epoch)
+	case actionListWatches:
+		return false, nil
 	case actionInspect, actionPing:
 	}
 	hasKeys, err = c.findKey(replica.Group)

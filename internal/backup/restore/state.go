@@ -76,6 +76,8 @@ type storedPlacement struct {
 	StatementHash repository.Hash `json:"statement_hash,omitzero"`
 	// nodes may receive shards. It is set only during planning.
 	nodes []*topology.Node
+	// replacedWatches is the result of collectReplacedWatches. It is set only for the switch.
+	replacedWatches []byte
 }
 
 // notice is the document under noticeKey, which every node sees in its topology.
@@ -225,6 +227,7 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 			if next.MayHavePartialTransactions {
 				change.update.Puts = []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(planned.Layout.Generation)}}
 			}
+			change.putReplacedWatches(planned.replacedWatches, c.term.GetTopology().Documents[ReplacedWatchesKey] != nil)
 		case StateRollingBack:
 			change.update.Replacement = &system.Replacement{}
 			if next.IsResumable {

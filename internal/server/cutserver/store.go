@@ -102,8 +102,10 @@ func (s *store) Begin(request *txn.Request) *txn.Transaction {
 func (*store) AddWatch(base.GroupID, [][]byte, *kv.WatchOwner) (kv.Watch, error) {
 	return kv.Watch{}, nil
 }
-func (*store) Unwatch([]kv.Watch)            {}
-func (*store) AbandonWatches([]kv.Watch)     {}
-func (*store) MeasureValues(*kv.Request) int { return 0 }
-func (*store) IsEmpty(base.GroupID) bool     { return false }
-func (*store) Flush()                        {}
+func (*store) BeginExec(*kv.Request) func(context.Context) { return nil }
+func (*store) EndExec(*kv.Request)                         {}
+func (*store) Unwatch([]kv.Watch)                          {}
+func (*store) AbandonWatches([]kv.Watch)                   {}
+func (*store) MeasureValues(*kv.Request) int               { return 0 }
+func (*store) IsEmpty(base.GroupID) bool                   { return false }
+func (*store) Flush()                                      {}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -88,6 +89,10 @@ type call struct {
 	execReplies [][]byte
 	// watchedKeys are those of request.Watches.
 	watchedKeys [][]byte
+	// watchStore, unless nil, must end the watches of an EXEC. See endWatches.
+	watchStore Store
+	// waitForWatches is the result of Store.BeginExec.
+	waitForWatches func(context.Context)
 	// isWatched marks an EXEC that follows a WATCH.
 	isWatched    bool
 	transaction  txn.Request
@@ -206,6 +211,7 @@ func (c *call) runsAlone() bool {
 
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
+	c.endWatches()
 	c.permit.Finish(c.getServiceError() == nil)
 	c.pipeline.connection.server.releaseLargeTransaction(c)
 	replies := c.request.Replies
@@ -236,6 +242,7 @@ func (c *call) discardReply() {
 
 // setError makes the call a local one that replies with err.
 func (c *call) setError(err error) {
+	c.endWatches()
 	c.kind, c.valueCount, c.request.Err = callLocal, 0, err
 	if c.isWatchFailure(err) {
 		c.reply = resp.AppendNullArray(c.reply[:0], c.version)

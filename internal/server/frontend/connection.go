@@ -37,13 +37,13 @@ type connection struct {
 	// socket is tcpSocket, or a TLS connection over it.
 	socket, tcpSocket net.Conn
 	// ctx ends when the connection is aborted or the server closes.
-	ctx                      context.Context
-	cancel                   context.CancelFunc
-	pipeline                 pipeline
-	memoryBytes              atomic.Int64
-	readCount                atomic.Uint64 // number of the last socket read; see countRead
-	isAborted, hasInputEnded atomic.Bool
-	readStall, writeStall    stallTimer
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	pipeline              pipeline
+	memoryBytes           atomic.Int64
+	readCount             atomic.Uint64 // number of the last socket read; see countRead
+	isAborted             atomic.Bool
+	readStall, writeStall stallTimer
 	// publishedSession is a recent copy of session, guarded by sessionMutex.
 	publishedSession session
 	sessionMutex     sync.Mutex
@@ -70,8 +70,10 @@ type connection struct {
 	spareCalls        *callList
 	order             orderTracker
 	multi             multiState
-	// execWatches are those of the last EXEC, until the client shows that it will not resend it.
+	// execWatches are those of the last EXEC, if the cluster has no base.FeatureExecDigests.
 	execWatches []kv.Watch
+	// execConnectionID is kv.ExecSender.ConnectionID, or 0 before the first EXEC.
+	execConnectionID uint64
 }
 
 func newConnection(server *Server, tcpSocket net.Conn, id int64) *connection {
@@ -262,6 +264,7 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	}
 	c.pendingValueBytes = max(c.pendingValueBytes, call.pendingValueBytes)
 	call.pendingValueBytes = c.pendingValueBytes
+	c.beginExec(call)
 	if call.runsAlone() {
 		return c.runAlone(call)
 	}
@@ -281,6 +284,10 @@ func (c *connection) startCall(call *call) (isFull bool) {
 
 // runAlone needs all earlier calls to have finished.
 func (c *connection) runAlone(call *call) (isFull bool) {
+	if call.waitForWatches != nil {
+		call.permit.Cancel()
+		call.waitForWatches(c.ctx)
+	}
 	call.request.IsOrdered = call.isWrite || len(call.request.Watches) > 0
 	isFull = c.pipeline.add(call)
 	c.submitter.add(call)

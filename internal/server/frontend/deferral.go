@@ -20,6 +20,8 @@ const (
 	eventSubmitted callEvent = iota
 	eventFinished
 	callEventCount
+	// eventWatchesEnded belongs to no call. It is the return of waitForWatches of the dependent.
+	eventWatchesEnded
 )
 
 // dependency is an event of the call with sequence.
@@ -61,7 +63,10 @@ func (p *pipeline) deferCall(deferred *call, dependencies []dependency) {
 		if awaited.sequence >= deferred.sequence {
 			panic(fmt.Sprintf("call %d depends on call %d, which is not earlier", deferred.sequence, awaited.sequence))
 		}
-		if pending := p.findPending(awaited); pending != nil {
+		if awaited.event == eventWatchesEnded {
+			deferred.dependencyCount++
+			go p.awaitWatches(p.connection.ctx, deferred)
+		} else if pending := p.findPending(awaited); pending != nil {
 			if pending.dependents == nil {
 				pending.dependents = new([callEventCount][]*call)
 			}
@@ -80,12 +85,16 @@ func (p *pipeline) signalEvent(source *call, event callEvent) {
 		return
 	}
 	for _, dependent := range source.dependents[event] {
-		dependent.dependencyCount--
-		if dependent.dependencyCount == 0 {
-			p.addReady(dependent)
-		}
+		p.satisfyDependency(dependent)
 	}
 	source.dependents[event] = nil
+}
+
+func (p *pipeline) satisfyDependency(dependent *call) {
+	dependent.dependencyCount--
+	if dependent.dependencyCount == 0 {
+		p.addReady(dependent)
+	}
 }
 
 func (p *pipeline) addReady(ready *call) {

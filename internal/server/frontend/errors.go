@@ -39,6 +39,8 @@ const (
 	errClosing    = replyError("TRYAGAIN Not applied: this node is closing the connection")
 	errUnreadable = replyError("TRYAGAIN Not applied: this node could not read its data")
 	errUnknown    = replyError("UNKNOWN The write was proposed but is undecided; it may or may not take effect")
+
+	errRepeatedExec = replyError("UNKNOWN This EXEC was not executed, but it may be the resend of one that was, after a WATCH on another connection; a new transaction can start with WATCH")
 )
 
 // An overloaded node sends more refusals than other replies, so their encoding and counter are cached.
@@ -60,6 +62,8 @@ func translateError(err error, isWrite bool) error {
 		return reply
 	case errors.Is(err, storage.ErrUnreadable): // A failed read of a proposed command gives ErrUnknown.
 		return errUnreadable
+	case errors.Is(err, kv.ErrRepeatedExec):
+		return errRepeatedExec
 	case (errors.Is(err, multiraft.ErrUnknown) || isUndecodable) && isWrite:
 		return errUnknown
 	case isUndecodable:

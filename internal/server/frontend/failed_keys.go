@@ -169,7 +169,7 @@ func (p *pipeline) recordFailureLocked(failed *call, err error, refusesReads boo
 	if _, isInherited := errors.AsType[inheritedError](err); isInherited || failed.failure != nil {
 		return
 	}
-	if isRefusal(err, true) || errors.Is(translateError(err, true), errUnknown) {
+	if isRefusal(err, true) || errors.Is(translateError(err, true), errUnknown) || errors.Is(err, kv.ErrRepeatedExec) {
 		failed.failure = newFailure()
 		failed.failure.err, failed.failure.refusesReads = err, refusesReads
 		p.addFailedKeys(failed, failedKey{last: failed.failure, lastSequence: failed.sequence, refusesReads: refusesReads})

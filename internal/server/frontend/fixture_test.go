@@ -118,6 +118,9 @@ type fakeStore struct {
 	// overtakingEvents describes their commutative predecessors, and their operations with MayOvertake.
 	overtakingEvents []string
 	shardCount       int
+	otherWatchEnded  chan struct{}
+	// These count the calls of EndExec, and the operations of their requests.
+	endedExecCount, endedOperationCount atomic.Int64
 }
 
 type heldCall struct {
@@ -222,6 +225,19 @@ func (f *fakeStore) countHeld() (count int) {
 
 func (f *fakeStore) AddWatch(base.GroupID, [][]byte, *kv.WatchOwner) (kv.Watch, error) {
 	return kv.Watch{}, nil
+}
+
+// BeginExec makes an EXEC without a watch wait until otherWatchEnded, unless that is nil, is closed.
+func (f *fakeStore) BeginExec(request *kv.Request) func(context.Context) {
+	if f.otherWatchEnded == nil || len(request.Watches) > 0 {
+		return nil
+	}
+	return func(context.Context) { <-f.otherWatchEnded }
+}
+
+func (f *fakeStore) EndExec(request *kv.Request) {
+	f.endedExecCount.Add(1)
+	f.endedOperationCount.Add(int64(len(request.Operations)))
 }
 
 func (f *fakeStore) AbandonWatches([]kv.Watch)                                 {}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -41,8 +40,6 @@ type multiState struct {
 	watchedKeys   [][]byte
 	watchedSlots  slotSet // the first slot of each watched shard
 	watchedBytes  int
-	// execSequence receives the sequence of the EXEC of watches. Their owners read it.
-	execSequence *atomic.Uint64
 	// refusedWatch is the last WATCH that was refused. It fails an EXEC that was pipelined behind it.
 	refusedWatch *failure
 }
@@ -228,7 +225,7 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 	if !c.multi.isOpen {
 		return replyError("ERR EXEC without MULTI")
 	}
-	defer c.finishMulti()
+	defer func() { c.finishMulti(call, err) }()
 	call.isWatched = c.multi.isWatched()
 	// As in Valkey, the queued keys share a slot, and watched keys need only be replicated with it.
 	slots, shards := c.multi.queuedSlots, c.multi.watchedSlots

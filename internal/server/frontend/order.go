@@ -102,7 +102,7 @@ func (t *orderTracker) orderCall(call *call, pipeline *pipeline) []dependency {
 	call.collectKeyUses()
 	t.uses, t.dependencies = call.keyUses, t.dependencies[:0]
 	sequence := pipeline.lastSequence + 1
-	if call.kind != callTransaction && call.request.IsOrdered && t.lastBlockingSequence <= finishedSequence {
+	if call.kind != callTransaction && call.request.IsOrdered && t.lastBlockingSequence <= finishedSequence && call.waitForWatches == nil {
 		t.appendWrites(sequence, finishedSequence)
 		return nil
 	}
@@ -117,6 +117,9 @@ func (t *orderTracker) orderCall(call *call, pipeline *pipeline) []dependency {
 	}
 	if len(t.dependencies) > 0 {
 		t.dependencies = pipeline.removeSatisfied(t.dependencies)
+	}
+	if call.waitForWatches != nil {
+		t.dependencies = append(t.dependencies, dependency{event: eventWatchesEnded})
 	}
 	if !call.isPlainRead() || len(t.dependencies) > 0 {
 		t.lastSequence = sequence

@@ -80,6 +80,8 @@ type Store interface {
 	SubmitTransactionStatus(request *kv.Request, id []byte)
 	MeasureValues(*kv.Request) int
 	AddWatch(group base.GroupID, keys [][]byte, owner *kv.WatchOwner) (kv.Watch, error)
+	BeginExec(*kv.Request) (wait func(context.Context))
+	EndExec(*kv.Request)
 	Unwatch([]kv.Watch)
 	AbandonWatches([]kv.Watch)
 	ScanKeys(kv.KeyScan) (kv.KeyPage, error)

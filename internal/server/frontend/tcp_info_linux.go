@@ -48,9 +48,3 @@ func getTotalSentBytes(socket net.Conn) (byteCount uint64, isKnown bool) {
 	info := readTCPInfo(socket)
 	return info.Bytes_received, info.Rcv_wnd > info.Rcv_mss
 }
-
-// hasUnacknowledgedOutput reports whether the peer's kernel may lack bytes that were written to socket.
-func hasUnacknowledgedOutput(socket net.Conn) bool {
-	info := readTCPInfo(socket)
-	return info.Unacked > 0 || info.Notsent_bytes > 0
-}

@@ -1,61 +1,95 @@
 package frontend
 
 import (
-	"cmp"
+	"context"
+	"math/rand/v2"
 	"slices"
-	"strings"
-	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// A client that misses the reply to an EXEC may send it again on another connection. So its watches stay, for
-// package kv to recognize that EXEC, until the connection starts another transaction or is known to have the reply.
+// A client that misses the reply to an EXEC may send it again on another connection. So package kv learns the user of each
+// watch and EXEC, and an EXEC that is not logged still replaces its watches by its digest. Without base.FeatureExecDigests,
+// the watches stay instead, until the connection starts another transaction.
 
-// hasWatchOwners needs a topology.
-func (s *Server) hasWatchOwners() bool {
-	return s.Membership.GetTopology().ClusterVersion.Supports(base.FeatureWatchOwners)
+// supportsFeature is false without a topology.
+func (s *Server) supportsFeature(feature base.Feature) bool {
+	current := s.Membership.GetTopology()
+	return current != nil && current.ClusterVersion.Supports(feature)
 }
 
 // newWatchOwner returns nil if the cluster version has no owners.
 func (c *connection) newWatchOwner() *kv.WatchOwner {
-	if !c.server.hasWatchOwners() {
+	if !c.server.supportsFeature(base.FeatureWatchOwners) {
 		return nil
 	}
-	execSequence := cmp.Or(c.multi.execSequence, new(atomic.Uint64))
-	c.multi.execSequence = execSequence
-	return &kv.WatchOwner{User: c.user.Name, WatchTime: c.arrivalTime, HasExecReply: func() bool { return c.hasDeliveredReply(execSequence.Load()) }}
+	return &kv.WatchOwner{User: c.user.Name}
 }
 
 // newExecSender returns nil if the cluster version has no owners.
 func (c *connection) newExecSender() *kv.ExecSender {
-	if !c.server.hasWatchOwners() {
+	if !c.server.supportsFeature(base.FeatureWatchOwners) {
 		return nil
 	}
-	// Of the libraries that resend an EXEC, only redis-py has a pool. The others replace a connection by a new one.
-	if strings.HasPrefix(c.libraryName, "redis-py") {
-		return &kv.ExecSender{User: c.user.Name, SelectionTime: c.arrivalTime}
+	if c.execConnectionID == 0 {
+		c.execConnectionID = rand.Uint64() | 1
 	}
-	return &kv.ExecSender{User: c.user.Name, SelectionTime: c.startTime}
+	return &kv.ExecSender{User: c.user.Name, ConnectionID: c.execConnectionID, HasDigests: c.server.supportsFeature(base.FeatureExecDigests)}
 }
 
-// hasDeliveredReply is false for the sequence 0. Any goroutine may call it. A connection that has ended
-// proves nothing, because a proxy may have taken the reply.
-func (c *connection) hasDeliveredReply(sequence uint64) bool {
-	isFinished := sequence != 0 && sequence <= c.pipeline.finishedSequence.Load()
-	return isFinished && !c.hasInputEnded.Load() && !hasUnacknowledgedOutput(c.tcpSocket)
+// finishMulti ends the MULTI of exec, which is enqueued next, and decides who ends its watches. err is its local error.
+func (c *connection) finishMulti(exec *call, err error) {
+	defer func() { c.multi = multiState{} }()
+	if len(c.multi.watches) == 0 {
+		return
+	}
+	if err != nil {
+		exec.request.Watches, exec.request.Sender = c.multi.watches, c.newExecSender()
+	}
+	switch sender := exec.request.Sender; {
+	case sender == nil || !sender.HasDigests:
+		for _, watch := range c.multi.watches {
+			c.execWatches = append(c.execWatches, watch.WithoutKeys())
+		}
+	case c.multi.refusal != nil: // The commands were discarded, so their digest is unknown.
+		c.server.store.AbandonWatches(c.multi.watches)
+	case err == nil:
+		exec.watchStore = c.server.store
+	case c.multi.hasError && c.multi.routeErr == nil: // A resend gets EXECABORT too.
+		c.server.store.Unwatch(c.multi.watches)
+	default:
+		refused := call{request: kv.Request{Watches: c.multi.watches, Sender: sender}}
+		for _, queued := range c.multi.queue {
+			if queued.command.code != 0 {
+				_ = refused.addOperation(queued.command, queued.arguments) // An invalid command is in no digest.
+			}
+		}
+		c.server.store.EndExec(&refused.request)
+	}
 }
 
-// finishMulti ends the MULTI of the EXEC that is enqueued next, and keeps its watches.
-func (c *connection) finishMulti() {
-	if c.multi.execSequence != nil {
-		c.multi.execSequence.Store(c.pipeline.lastSequence + 1)
+// endWatches follows the completion or the refusal of the call.
+func (c *call) endWatches() {
+	if store := c.watchStore; store != nil {
+		c.watchStore = nil
+		store.EndExec(&c.request)
 	}
-	for _, watch := range c.multi.watches {
-		c.execWatches = append(c.execWatches, watch.WithoutKeys())
+}
+
+// beginExec sets call.waitForWatches if call is an EXEC that must wait.
+func (c *connection) beginExec(call *call) {
+	if call.kind == callExec && call.request.Sender != nil {
+		call.waitForWatches = c.server.store.BeginExec(&call.request)
 	}
-	c.multi = multiState{}
+}
+
+// awaitWatches satisfies the dependency of deferred on eventWatchesEnded, once the other watches have ended or the wait has timed out.
+func (p *pipeline) awaitWatches(ctx context.Context, deferred *call) {
+	deferred.waitForWatches(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.satisfyDependency(deferred)
 }
 
 func (c *connection) releaseExecWatches() {
@@ -68,7 +102,6 @@ func (c *connection) releaseExecWatches() {
 
 // takeWatches returns all watches of a connection that reads no further request.
 func (c *connection) takeWatches() []kv.Watch {
-	c.hasInputEnded.Store(true)
 	watches := slices.Concat(c.execWatches, c.multi.watches)
 	c.execWatches, c.multi = nil, multiState{}
 	return watches

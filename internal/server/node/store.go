@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
@@ -12,6 +13,7 @@ func (n *Node) openStore() {
 		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
 		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
 		IsRedoPending: n.CopyMarker.IsRedoPending, CheckClientAccess: n.CopyMarker.CheckClientAccess,
+		ForwardWatchEnd: n.forwardWatchEnd, GetReplacedWatches: func() []byte { return n.Member.GetTopology().Documents[restore.ReplacedWatchesKey] },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
 }
@@ -20,6 +22,7 @@ func (n *Node) openStore() {
 func (n *Node) startStore() {
 	n.Store.Start(n.Host)
 	n.OnStop(n.Store.Close)
+	n.serveWatchEnds()
 	n.Member.SetFenceSource(func(group base.GroupID) bool {
 		replica := n.Store.GetReplica(group)
 		return replica != nil && replica.IsFenced()

@@ -34,13 +34,18 @@ const (
 	commandOwnedWatch        commandKind = 16
 	// commandCompressed is followed by another command as an S2 block.
 	commandCompressed commandKind = 17
+	// These four need base.FeatureExecDigests. The first is commandCheckedOperations with an execIdentity.
+	commandIdentifiedOperations commandKind = 32
+	commandFailWatch            commandKind = 33
+	commandCloseExecBucket      commandKind = 34
+	commandRetireExecBucket     commandKind = 35
 )
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
 type command struct {
 	kind       commandKind
 	timeMillis int64
-	// number is a sequence, a fence epoch, a term or the number of a share.
+	// number is a sequence, a fence epoch, a term, or the number of a share or a bucket.
 	number      uint64
 	share       record.Checksum
 	keys        [][]byte
@@ -87,7 +92,7 @@ func appendCheckedCommand(buffer []byte, check *resendCheck, timeMillis int64, o
 	if check == nil {
 		return AppendOperationsCommand(buffer, timeMillis, operations, watches)
 	}
-	return appendOperationsBody(check.appendTo(appendCommandKind(buffer, commandCheckedOperations)), timeMillis, operations, watches)
+	return appendOperationsBody(check.appendTo(buffer), timeMillis, operations, watches)
 }
 
 func appendOperationsBody(buffer []byte, timeMillis int64, operations []Operation, watches []Watch) []byte {
@@ -101,7 +106,7 @@ func appendOperationsBody(buffer []byte, timeMillis int64, operations []Operatio
 	return buffer
 }
 
-// encodeNumberCommand encodes a cancel, unwatch, fence or unfence command.
+// encodeNumberCommand encodes a command whose only field is a number.
 func encodeNumberCommand(kind commandKind, number uint64) []byte {
 	return binary.AppendUvarint(appendCommandKind(nil, kind), number)
 }
@@ -136,8 +141,8 @@ func (c *command) decode(data []byte) (err error) {
 	decoder.ReadVersionInRange("shard command", commandVersion, commandVersion4)
 	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], action: Action{Participants: c.action.Participants}}
 	switch c.kind {
-	case commandCheckedOperations:
-		c.kind, c.resendCheck = commandOperations, readResendCheck(&decoder)
+	case commandCheckedOperations, commandIdentifiedOperations:
+		c.kind, c.resendCheck = commandOperations, readResendCheck(&decoder, c.kind)
 	case commandOwnedWatch:
 		c.kind, c.origin = commandWatch, readWatchOrigin(&decoder)
 	}
@@ -152,8 +157,10 @@ func (c *command) decode(data []byte) (err error) {
 		for decoder.Len() > 0 {
 			c.operations = append(c.operations, readOperation(&decoder))
 		}
-	case commandCancel, commandUnwatch, commandFence, commandUnfence:
+	case commandCancel, commandUnwatch, commandFence, commandUnfence, commandCloseExecBucket, commandRetireExecBucket:
 		c.number = decoder.ReadUvarint()
+	case commandFailWatch:
+		c.number, c.resendCheck.identity = decoder.ReadUvarint(), readExecIdentity(&decoder)
 	case commandShare:
 		c.number, c.share = decoder.ReadUvarint(), record.Checksum(decoder.ReadUint64())
 	case commandWatch:

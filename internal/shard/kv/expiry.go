@@ -69,14 +69,14 @@ func (s *shard) noteExpiry(expiresAtMillis int64) {
 
 // runExpiryTimer starts a round in each served shard in which a key may be due. A round advances the
 // replicated clock, on which SCAN, DBSIZE and snapshots depend, and deletes the due keys. A shard
-// without due keys gets no command. The timer also starts the retention of inherited watches.
+// without due keys gets no command. The timer also ends the retention of watches.
 func (s *Service) runExpiryTimer(ctx context.Context) {
 	backlogPermits := semaphore.NewWeighted(maxBacklogShardCount)
 	for {
 		changes, delay := s.host.Changes(), idleTimerInterval
 		for _, local := range s.listShards() {
 			if term, isServing := s.host.GetServingTerm(local.group); isServing {
-				s.abandonInheritedWatches(local, term)
+				s.sweepWatches(local, term)
 				local.expiry.lastSeenTime = time.Now()
 				delay = min(delay, s.startRoundIfDue(ctx, local, backlogPermits))
 			} else {

@@ -112,7 +112,7 @@ func (p *replicaPair) expectNothingPending() {
 	p.t.Helper()
 	m := p.leader
 	waiterSize := len(m.waiters.bySequence) + len(m.waiters.byAttempt) + m.waiters.byteCount + m.locks.waiterCount
-	watchSize := len(m.watches.bySequence) + len(m.watches.intactByKey) + len(m.watches.brokenByKey) + len(m.watches.byExecDigest) + m.watches.intactCount + m.watches.byteCount
+	watchSize := len(m.watches.bySequence) + len(m.watches.intactByKey) + len(m.watches.brokenByKey) + len(m.watches.byExecDigest) + len(m.watches.openBySlot) + m.watches.intactCount + m.watches.byteCount
 	if m.locks.count+m.votes.intentCount+waiterSize+watchSize != 0 {
 		p.t.Fatalf("machine = %+v, expected no locks, waiters, intents or watches", m)
 	}
@@ -124,7 +124,7 @@ func (p *replicaPair) expectNothingPending() {
 		p.apply(release)
 	}
 	for key := range p.records {
-		if kind := record.Kind(key[2]); kind.HasVotes() || kind == record.KindWaiter || kind == record.KindWatch {
+		if kind := record.Kind(key[2]); kind.HasVotes() || kind == record.KindWaiter || kind == record.KindWatch && !isExecBucketsRecord(p.records[key]) {
 			p.t.Fatalf("record %q remains", key)
 		}
 	}

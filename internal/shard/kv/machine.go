@@ -27,6 +27,8 @@ type Machine struct {
 	evidence  evidenceLog
 	evaluator evaluator
 
+	execDigests execDigestTable
+
 	// mutex is shared by the next four tables, so that a Replica sees them at one instant. Apply takes it for
 	// each change, and reads without it what only Apply changes. It is never held during I/O.
 	mutex    sync.Mutex
@@ -185,6 +187,12 @@ func (m *Machine) execute(c *command, data []byte) Result {
 		m.cancelWaiter(c.number)
 	case commandUnwatch:
 		m.watches.release(c.number)
+	case commandFailWatch:
+		m.failWatch(c.number, c.resendCheck.identity)
+	case commandCloseExecBucket:
+		m.execDigests.closeBucket(c.number)
+	case commandRetireExecBucket:
+		m.execDigests.retireBucket(c.number)
 	case commandReclaim:
 		m.reclaimExpired(c.keys)
 	case commandResume:

@@ -39,8 +39,9 @@ func newMachine(shard shardRange) *Machine {
 	m.ids = idTable{exec: exec, records: records, evidence: &m.evidence}
 	m.watches = watchTable{
 		exec: exec, records: records, bySequence: map[uint64]*watch{},
-		intactByKey: watchIndex[string]{}, brokenByKey: watchIndex[string]{}, byExecDigest: watchIndex[uint64]{},
+		intactByKey: watchIndex[string]{}, brokenByKey: watchIndex[string]{}, byExecDigest: watchIndex[uint64]{}, openBySlot: watchIndex[userSlot]{},
 	}
+	m.execDigests = execDigestTable{exec: exec, records: records}
 	m.values = valueTable{exec: exec, records: records, watches: &m.watches, sessions: &m.sessions, earliestWrittenExpiry: math.MaxInt64}
 	m.evaluator = evaluator{exec: exec, records: records, values: &m.values, locks: &m.locks}
 	m.waiters = waiterTable{
@@ -125,6 +126,8 @@ func (m *Machine) loadShardRecord(voteReader *record.VoteReader, key, data []byt
 	case legacy.IsLegacy(data):
 		m.getLegacyState().clientRecords[number] = kind
 		return nil, nil
+	case kind == record.KindWatch && isExecBucketsRecord(data):
+		return nil, m.execDigests.load(number, data)
 	case kind == record.KindWatch:
 		return nil, m.watches.load(number, data)
 	default:

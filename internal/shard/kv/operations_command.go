@@ -39,8 +39,12 @@ func (m *Machine) beginRequest(timeMillis int64) {
 // a read waits for an intent, whose commit a client may have seen before it is logged here.
 func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBlocked bool) {
 	if !m.areWatchesIntact(c.watches) {
-		m.watches.finish(c, watchFailed)
+		m.finishWatches(c, watchFailed)
 		return Result{Status: StatusWatchFailed}, false
+	}
+	if status := m.checkExecDigest(c); status != StatusDone {
+		m.finishWatches(c, watchFailed)
+		return Result{Status: status}, false
 	}
 	if m.locks.count > 0 {
 		c.visitKeys(func(key []byte) {
@@ -53,10 +57,10 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 		return Result{}, true
 	}
 	if status := m.checkResend(c); status != StatusDone {
-		m.watches.finish(c, watchFailed)
+		m.finishWatches(c, watchFailed)
 		return Result{Status: status}, false
 	}
-	m.watches.finish(c, watchExecuted)
+	m.finishWatches(c, watchExecuted)
 	if status := m.checkRequestLimits(c.operations); status != StatusDone {
 		return Result{Status: status}, false
 	}

@@ -37,12 +37,13 @@ type Request struct {
 	// Replies has one element for each operation if Err is nil.
 	Replies []Reply
 	// Err is an error of package multiraft or of Order, ErrLoading, ErrConflict, ErrWatchFailed,
-	// ErrUnfinishedWatch or an I/O error.
+	// ErrUnfinishedWatch, ErrRepeatedExec or an I/O error.
 	Err error
 
 	service      *Service
 	submitTime   time.Time
-	replyCount   int // without the replies of padForTrial
+	cutoff       watchCutoff // set by BeginExec
+	replyCount   int         // without the replies of padForTrial
 	proposal     multiraft.Proposal
 	confirmation multiraft.Confirmation
 }
@@ -63,7 +64,7 @@ var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 // Submit starts requests. Those that go through the log take effect on each key in the order of
 // submission, even if one of them waits for a transaction. A read that does not go through the log
 // fails at once with multiraft.ErrNotLeader unless this node serves its shard. Submit blocks while a
-// read expires a due key or probes an inherited intent, and while a write waits for a read hold or a watch.
+// read expires a due key or probes an inherited intent, and while a write waits for a read hold.
 func (s *Service) Submit(requests ...*Request) { s.SubmitWithin(math.MaxInt, requests...) }
 
 // SubmitWithin is like Submit, but stops before a plain read that would bring the values of all reads
@@ -134,7 +135,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		request.finish(err)
 		return
 	}
-	check, err := s.prepareResendCheck(request, batch)
+	check, err := s.prepareResendCheck(request)
 	if err != nil {
 		request.finish(err)
 		return

@@ -4,20 +4,23 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/fnv"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // After a broken connection or a change of leader, client libraries send MULTI and EXEC again on another
-// connection, without the WATCH. That looks like any other MULTI. So an EXEC is refused while a watch that
-// it may belong to would have failed it: one of the same user, on one of its keys, whose client has not
-// received the reply to its own EXEC (journal/exec-without-its-watch.md).
-
-// A new EXEC waits up to otherWatchTimeout for the owners of such watches to finish them, which proves that it is no resend.
-const otherWatchTimeout, otherWatchPollInterval = 50 * time.Millisecond, time.Millisecond
+// connection, without the WATCH. That looks like any other MULTI, and nothing proves that a client has
+// received a reply. So these rules apply to every EXEC that writes. models/watch checks them.
+//
+//  1. It is refused while an earlier watch that it may have lost is open (other_watches.go).
+//  2. A watched EXEC replaces its watches by its digest. An unwatched one with that digest on another connection is refused.
+//  3. A refusal by rule 1 fences the digest, so that the delayed original fails.
+//  4. A restore keeps the effect of watches and digests (replaced_watches.go).
+//
+// Without base.FeatureExecDigests, rule 1 refuses only for a watch that has failed, a finished watch
+// holds the digest until it is released, and rules 3 and 4 do not exist.
 
 // No action has these statuses, so no peer gets them.
 const (
@@ -26,43 +29,57 @@ const (
 )
 
 var (
-	// ErrUnfinishedWatch means that an EXEC was not applied, because it may have lost a watch that has failed.
-	ErrUnfinishedWatch = errors.New("this user has an unfinished WATCH of one of these keys on another connection; repeat the transaction, starting with a WATCH of its keys")
+	// ErrUnfinishedWatch means that an EXEC was not applied, because it may have lost its watch.
+	ErrUnfinishedWatch = errors.New("this user has an unfinished WATCH in this slot on another connection, or one that failed for the same commands; repeat the transaction, starting with a WATCH of its keys")
 	// ErrRepeatedExec means that an EXEC was not applied, because it may be the resend of one that was.
-	ErrRepeatedExec = fmt.Errorf("the same commands were executed after a WATCH on a lost connection: %w", multiraft.ErrUnknown)
+	ErrRepeatedExec = fmt.Errorf("the same commands may have been executed after a WATCH on another connection: %w", multiraft.ErrUnknown)
 )
-
-// ExecSender is the connection of an EXEC.
-type ExecSender struct {
-	User string
-	// SelectionTime is the latest time at which the client can have selected the connection to replace another one.
-	SelectionTime time.Time
-}
-
-// mayReplace reports whether s may have taken over from owner. That is nil for a watch that no client has.
-func (s *ExecSender) mayReplace(owner *WatchOwner) bool {
-	return owner != nil && !s.SelectionTime.Before(owner.WatchTime)
-}
 
 // resendCheck is the part of an EXEC that needs base.FeatureWatchOwners.
 type resendCheck struct {
 	// digest identifies the operations.
 	digest uint64
-	// otherWatches has the sequences of the watches that the EXEC may have lost.
+	// otherWatches has the sequences of the watches that the EXEC may have lost. With an identity, they are all finished.
 	otherWatches []uint64
+
+	// The remaining fields need base.FeatureExecDigests, and are set only if identity is.
+	identity *execIdentity
+	// hasOpenWatch refuses the EXEC by rule 1. fenceSequence is at least the sequence of each such watch that may be intact.
+	hasOpenWatch  bool
+	fenceSequence uint64
 }
 
+// appendTo appends the command kind and c.
 func (c resendCheck) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, c.digest), uint64(len(c.otherWatches)))
-	return base.AppendUvarints(buffer, c.otherWatches...)
+	if c.identity == nil {
+		buffer = binary.LittleEndian.AppendUint64(appendCommandKind(buffer, commandCheckedOperations), c.digest)
+	} else {
+		buffer = c.identity.appendTo(appendCommandKind(buffer, commandIdentifiedOperations))
+		buffer = binary.AppendUvarint(append(buffer, encodeFlag(c.hasOpenWatch)), c.fenceSequence)
+	}
+	return appendSequences(buffer, c.otherWatches)
 }
 
-func readResendCheck(decoder *base.Decoder) resendCheck {
-	check := resendCheck{digest: decoder.ReadUint64()}
-	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
-		check.otherWatches = append(check.otherWatches, decoder.ReadUvarint())
+func readResendCheck(decoder *base.Decoder, kind commandKind) (check resendCheck) {
+	if kind == commandCheckedOperations {
+		check.digest = decoder.ReadUint64()
+	} else {
+		check.identity = readExecIdentity(decoder)
+		check.digest, check.hasOpenWatch, check.fenceSequence = check.identity.Digest, decoder.ReadFlags("EXEC flag", 1) != 0, decoder.ReadUvarint()
 	}
+	check.otherWatches = readSequences(decoder)
 	return check
+}
+
+func appendSequences(buffer []byte, sequences []uint64) []byte {
+	return base.AppendUvarints(binary.AppendUvarint(buffer, uint64(len(sequences))), sequences...)
+}
+
+func readSequences(decoder *base.Decoder) (sequences []uint64) {
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		sequences = append(sequences, decoder.ReadUvarint())
+	}
+	return sequences
 }
 
 // mayBelongTo reports whether the EXEC can be that of other, which may be nil. If that EXEC has been applied,
@@ -88,62 +105,38 @@ func (m *Machine) checkResend(c *command) (status Status) {
 	return status
 }
 
-// computeExecDigest is a stored format.
-func computeExecDigest(operations []Operation) uint64 {
-	var encoded []byte
-	digest := fnv.New64a()
-	for index := range operations {
-		encoded = appendOperation(encoded[:0], &operations[index])
-		_, _ = digest.Write(encoded) // never fails
+// checkExecDigest returns StatusDone unless rules 1 to 3 refuse c.
+func (m *Machine) checkExecDigest(c *command) Status {
+	check := &c.resendCheck
+	if check.identity == nil {
+		return StatusDone
 	}
-	return digest.Sum64()
+	stored := m.execDigests.findDigest(check.identity)
+	if check.fenceSequence > stored.FenceSequence {
+		m.execDigests.addDigest(check.identity, record.ExecDigest{FenceSequence: check.fenceSequence})
+	}
+	isRepeated := len(c.watches) == 0 && stored.IsWatched && stored.ConnectionID != check.identity.ConnectionID
+	isFenced := len(c.watches) > 0 && c.watches[0].sequence <= stored.FenceSequence
+	switch {
+	case isRepeated && stored.IsApplied, m.checkResend(c) == statusRepeatedExec:
+		return statusRepeatedExec
+	case isRepeated, isFenced, check.hasOpenWatch:
+		return statusUnfinishedWatch
+	default:
+		return StatusDone
+	}
 }
 
-// listUnwatchedKeys returns the distinct keys of r.Operations that are in none of r.Watches.
-func (r *Request) listUnwatchedKeys() (keys [][]byte) {
-	isExcluded := map[string]bool{}
-	for _, own := range r.Watches {
-		for _, key := range own.keys {
-			isExcluded[string(key)] = true
-		}
+// finishWatches ends the watches of the EXEC c, whose outcome is state.
+func (m *Machine) finishWatches(c *command, state watchState) {
+	identity := c.resendCheck.identity
+	if identity == nil || len(c.watches) == 0 {
+		m.watches.finish(c, state)
+		return
 	}
-	for index := range r.Operations {
-		r.Operations[index].VisitKeys(func(key []byte) {
-			if !isExcluded[string(key)] {
-				keys, isExcluded[string(key)] = append(keys, key), true
-			}
-		})
+	// The digest comes first, because prepareResendCheck reads the watches first.
+	m.execDigests.addDigest(identity, record.ExecDigest{IsWatched: true, IsApplied: state == watchExecuted})
+	for _, reference := range c.watches {
+		m.watches.release(reference.sequence)
 	}
-	return keys
-}
-
-// prepareResendCheck returns nil if request needs no check. It blocks for up to otherWatchTimeout.
-func (s *Service) prepareResendCheck(request *Request, batch *submission) (*resendCheck, error) {
-	if request.Sender == nil || !hasWrite(request.Operations) {
-		return nil, nil
-	}
-	// Only a serving leader has all acknowledged watches.
-	local, term, err := s.getServingShard(request.Group)
-	if err != nil || local.watches.isEmpty() {
-		return nil, err
-	}
-	check, isWatched := &resendCheck{digest: computeExecDigest(request.Operations)}, len(request.Watches) > 0
-	for sequence := range local.watches.listRelated(request.Sender.User, request.listUnwatchedKeys(), check.digest) {
-		isSuspect := func() bool {
-			other := local.watches.find(sequence)
-			return check.mayBelongTo(other, isWatched) && (other.term != term || request.Sender.mayReplace(local.watchOwners.find(sequence)))
-		}
-		for isSuspect() && !local.isWatchLost(sequence, term) && time.Since(request.submitTime) < otherWatchTimeout {
-			s.flushSubmission(batch)
-			time.Sleep(otherWatchPollInterval)
-		}
-		switch {
-		case !isSuspect():
-		case local.watchOwners.hasExecReply(sequence):
-			s.proposeUnwatch(request.Group, sequence)
-		default:
-			check.otherWatches = append(check.otherWatches, sequence)
-		}
-	}
-	return check, nil
 }

@@ -36,7 +36,6 @@ type Host interface {
 	GetStatus(group base.GroupID) (multiraft.ReplicaStatus, bool)
 	GetTimeMillis(group base.GroupID) (millis int64, isKnown bool)
 	GetMaxTimeLagMillis(group base.GroupID) int64
-	IsPeerUp(node base.NodeID) bool
 	GetLastHoldTime() time.Time
 	Changes() <-chan struct{}
 }
@@ -50,6 +49,10 @@ type Config struct {
 	IsRedoPending func(base.GroupID) bool
 	// CheckClientAccess, if not nil, returns why a shard refuses clients. It must fail while IsRedoPending holds.
 	CheckClientAccess func(base.GroupID) error
+	// ForwardWatchEnd, if not nil, calls HandleWatchEnd on the leader of the group. It returns nil if that is needless.
+	ForwardWatchEnd func(context.Context, WatchEnd) error
+	// GetReplacedWatches, if not nil, returns the last result of AppendReplacedWatches, at least as new as the served generation.
+	GetReplacedWatches func() []byte
 	// IntentMemory is charged for the intents of all replicas. Nil means no bound.
 	IntentMemory *memory.Account
 	// Pacer paces DBSIZE. It may be nil.
@@ -72,6 +75,7 @@ type Service struct {
 	waitingRequests
 	readHoldCount    atomic.Int32
 	watchMemoryBytes atomic.Int64
+	replacedWatches  atomic.Pointer[cachedReplacedWatches]
 
 	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.

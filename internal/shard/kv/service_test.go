@@ -24,14 +24,15 @@ type testHost struct {
 
 	proposals     chan *multiraft.Proposal
 	proposalCount atomic.Int64
-	// connectTime, unless zero, is the SelectionTime of each EXEC.
-	connectTime time.Time
-	term        atomic.Uint64
-	gate        sync.Mutex
+	// lacksDigests makes each EXEC that of a cluster without base.FeatureExecDigests.
+	lacksDigests bool
+	// isFollower makes the node serve nothing, but lets it log a forwarded command.
+	isFollower atomic.Bool
+	term       atomic.Uint64
+	gate       sync.Mutex
 	// isHolding is what GetLastHoldTime reports, which a test can set without closing the gate.
 	isHolding, isDeposed atomic.Bool
 	maxTimeLagMillis     atomic.Int64
-	isPeerDown           atomic.Bool
 	refusesProposals     atomic.Bool
 	// reportsUnknown makes applied proposals end as if they had timed out before their commit.
 	reportsUnknown atomic.Bool
@@ -106,11 +107,11 @@ func (r testReplication) Confirm(confirmations ...*multiraft.Confirmation) {
 	}
 }
 
-func (r testReplication) GetServingTerm(base.GroupID) (uint64, bool) { return r.host.term.Load(), true }
-func (testReplication) GetTimeMillis(base.GroupID) (int64, bool)     { return time.Now().UnixMilli(), true }
-func (testReplication) Changes() <-chan struct{}                     { return nil }
-
-func (r testReplication) IsPeerUp(base.NodeID) bool { return !r.host.isPeerDown.Load() }
+func (r testReplication) GetServingTerm(base.GroupID) (uint64, bool) {
+	return r.host.term.Load(), !r.host.isFollower.Load()
+}
+func (testReplication) GetTimeMillis(base.GroupID) (int64, bool) { return time.Now().UnixMilli(), true }
+func (testReplication) Changes() <-chan struct{}                 { return nil }
 
 func (testReplication) GetStatus(base.GroupID) (multiraft.ReplicaStatus, bool) {
 	return multiraft.ReplicaStatus{Replica: base.NewReplicaID(1, 1)}, true

@@ -24,9 +24,9 @@ type shard struct {
 	// These are its parts of Service.watchMemoryBytes.
 	storedWatchBytes, proposedWatchBytes atomic.Int64
 	watchClaims                          watchClaims
-	watchOwners                          watchOwners
-	// watchCheckTerm belongs to abandonInheritedWatches.
-	watchCheckTerm uint64
+	// These belong to sweepWatches.
+	watchSweepTerm uint64
+	watchSweepTime time.Time
 	// publishedClockMillis is the replicated clock as of the last Publish.
 	publishedClockMillis atomic.Int64
 

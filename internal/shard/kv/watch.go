@@ -3,7 +3,6 @@ package kv
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -14,13 +13,19 @@ type Watch struct {
 	group    base.GroupID
 	sequence uint64
 	keys     [][]byte
+	hasOwner bool
 }
 
+// WatchOwner is the client of a watch.
+type WatchOwner struct{ User string }
+
 // WithoutKeys returns a small reference that serves only to release the watch.
-func (w Watch) WithoutKeys() Watch { return Watch{group: w.group, sequence: w.sequence} }
+func (w Watch) WithoutKeys() Watch {
+	return Watch{group: w.group, sequence: w.sequence, hasOwner: w.hasOwner}
+}
 
 // AddWatch starts watching keys, which it copies. The result can be passed to one Request, and must then be
-// passed to Unwatch or AbandonWatches. owner must be nil without base.FeatureWatchOwners.
+// ended by EndExec, Unwatch or AbandonWatches. owner must be nil without base.FeatureWatchOwners.
 func (s *Service) AddWatch(group base.GroupID, keys [][]byte, owner *WatchOwner) (Watch, error) {
 	local, term, err := s.getServingShard(group)
 	if err != nil {
@@ -49,38 +54,8 @@ func (s *Service) AddWatch(group base.GroupID, keys [][]byte, owner *WatchOwner)
 	callNumber := local.watchClaims.beginCall()
 	result, err := s.Execute(group, data)
 	local.releaseWatches(local.watchClaims.finishCall(callNumber, result.Number))
-	if result.Number != 0 && owner != nil {
-		local.watchOwners.set(result.Number, owner)
-	}
 	if errors.Is(err, multiraft.ErrUnknown) {
 		err = multiraft.ErrNotProposed // A watch changes no key, so a retry is safe.
 	}
-	return Watch{group: group, sequence: result.Number, keys: watched.keys}, cmp.Or(err, ConvertStatus(result.Status))
-}
-
-// Unwatch releases watches without waiting.
-func (s *Service) Unwatch(watches []Watch) {
-	for _, released := range watches {
-		s.proposeUnwatch(released.group, released.sequence)
-	}
-}
-
-// unwatchRetryDelay follows a refused or undecided release of a watch.
-const unwatchRetryDelay = time.Second
-
-// proposeUnwatch repeats the release while this node leads group. A later leader drops the watch by itself.
-func (s *Service) proposeUnwatch(group base.GroupID, sequence uint64) {
-	if local := s.getShard(group); local != nil {
-		local.watchOwners.set(sequence, nil)
-	}
-	s.Propose(group, encodeNumberCommand(commandUnwatch, sequence), true, func(_ Result, err error) {
-		if err == nil {
-			return
-		}
-		s.runAfter(unwatchRetryDelay, func() {
-			if s.isServing(group) {
-				s.proposeUnwatch(group, sequence)
-			}
-		})
-	})
+	return Watch{group: group, sequence: result.Number, keys: watched.keys, hasOwner: owner != nil}, cmp.Or(err, ConvertStatus(result.Status))
 }

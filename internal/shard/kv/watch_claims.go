@@ -53,6 +53,6 @@ func (c *watchClaims) takeAbandonedLocked() (abandoned []uint64) {
 
 func (s *shard) releaseWatches(sequences []uint64) {
 	for _, sequence := range sequences {
-		s.service.proposeUnwatch(s.group, sequence)
+		s.service.releaseWatch(s.group, sequence)
 	}
 }

@@ -1,10 +1,13 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -63,6 +66,21 @@ type watch struct {
 	state      watchState
 	number     uint32
 	byteCount  int
+	lifetime   *watchLifetime
+}
+
+// userSlot names the watches of one user in one slot.
+type userSlot struct {
+	user string
+	slot base.Slot
+}
+
+// getUserSlot needs an open watch. The keys of one WATCH share a slot.
+func (w *watch) getUserSlot() userSlot {
+	if len(w.keys) == 0 {
+		return userSlot{user: w.origin.user}
+	}
+	return userSlot{w.origin.user, base.ComputeSlot(w.keys[0])}
 }
 
 func (w *watch) encode() []byte {
@@ -113,11 +131,13 @@ func (i watchIndex[Name]) setMember(name Name, member *watch, isMember bool) {
 type watchTable struct {
 	exec    *execution
 	records *shardRecords
-	// mutex guards the four maps. Apply is their only writer, so it reads them without the mutex.
+	// mutex guards the five maps. Apply is their only writer, so it reads them without the mutex.
 	mutex                    sync.Mutex
 	bySequence               map[uint64]*watch
 	intactByKey, brokenByKey watchIndex[string]
 	byExecDigest             watchIndex[uint64]
+	// openBySlot has the intact and broken watches that have an origin.
+	openBySlot watchIndex[userSlot]
 
 	intactCount int
 	// byteCount is the size of the records, and memoryBytes that of the indexes.
@@ -154,6 +174,12 @@ func (t *watchTable) load(number uint32, data []byte) error {
 	defer t.mutex.Unlock()
 	if replaced := t.bySequence[loaded.sequence]; replaced != nil {
 		t.setIndexedLocked(replaced, false)
+		loaded.lifetime = replaced.lifetime
+	} else {
+		loaded.lifetime = &watchLifetime{state: lifetimeState{startTime: time.Now()}}
+	}
+	if loaded.state > watchBroken {
+		loaded.lifetime.updateState(markEnded)
 	}
 	t.bySequence[loaded.sequence] = loaded
 	t.setIndexedLocked(loaded, true)
@@ -175,6 +201,9 @@ func (t *watchTable) setIndexedLocked(changed *watch, isIndexed bool) {
 		t.intactCount, byKey = t.intactCount+sign, t.intactByKey
 	case watchFailed, watchExecuted:
 		t.byExecDigest.setMember(changed.execDigest, changed, isIndexed)
+	}
+	if changed.origin.isKnown() && changed.state <= watchBroken {
+		t.openBySlot.setMember(changed.getUserSlot(), changed, isIndexed)
 	}
 	for _, key := range changed.keys {
 		byKey.setMember(string(key), changed, isIndexed)
@@ -203,6 +232,7 @@ func (t *watchTable) release(sequence uint64) {
 	defer t.mutex.Unlock()
 	delete(t.bySequence, sequence)
 	t.setIndexedLocked(released, false)
+	released.lifetime.updateState(markEnded)
 }
 
 // setState stores changed with a state after watchIntact. The order of such calls has no effect.
@@ -239,7 +269,7 @@ func (t *watchTable) invalidate(key []byte) {
 	}
 }
 
-// finish records that the EXEC c has ended its watches in state.
+// finish records that the EXEC c, which has no identity, has ended its watches in state.
 func (t *watchTable) finish(c *command, state watchState) {
 	for _, reference := range c.watches {
 		if existing := t.bySequence[reference.sequence]; existing != nil && existing.state <= watchBroken {
@@ -250,8 +280,8 @@ func (t *watchTable) finish(c *command, state watchState) {
 	}
 }
 
-// listRelated returns the watches of user that are on one of keys, or whose EXEC had execDigest. It is safe for concurrent use.
-func (t *watchTable) listRelated(user string, keys [][]byte, execDigest uint64) map[uint64]*watch {
+// listByKey returns the open watches of user on one of keys. It is safe for concurrent use.
+func (t *watchTable) listByKey(user string, keys [][]byte) []*watch {
 	related := map[uint64]*watch{}
 	for _, key := range keys {
 		t.mutex.Lock()
@@ -259,12 +289,26 @@ func (t *watchTable) listRelated(user string, keys [][]byte, execDigest uint64) 
 		maps.Copy(related, t.brokenByKey[string(key)])
 		t.mutex.Unlock()
 	}
-	// A watch only moves to this index, so reading it last misses none.
+	return slices.DeleteFunc(slices.Collect(maps.Values(related)), func(other *watch) bool { return !other.origin.isKnown() || other.origin.user != user })
+}
+
+// listBySlot returns the open watches of name. It is safe for concurrent use.
+func (t *watchTable) listBySlot(name userSlot) []*watch {
 	t.mutex.Lock()
-	maps.Copy(related, t.byExecDigest[execDigest])
-	t.mutex.Unlock()
-	maps.DeleteFunc(related, func(_ uint64, other *watch) bool { return !other.origin.isKnown() || other.origin.user != user })
-	return related
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.openBySlot[name]))
+}
+
+// listFinished returns the sequences of the watches of user whose EXEC had execDigest. It is safe for concurrent use.
+func (t *watchTable) listFinished(user string, execDigest uint64) (sequences []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for sequence, finished := range t.byExecDigest[execDigest] {
+		if finished.origin.user == user {
+			sequences = append(sequences, sequence)
+		}
+	}
+	return sequences
 }
 
 // isEmpty is safe for concurrent use.
@@ -281,15 +325,11 @@ func (t *watchTable) find(sequence uint64) *watch {
 	return t.bySequence[sequence]
 }
 
-// listInherited returns the sequences of the watches that are not of term, by the node of their origin. It is safe for concurrent use.
-func (t *watchTable) listInherited(term uint64) map[base.NodeID][]uint64 {
+// listOwned returns the watches that have an origin, by sequence. It is safe for concurrent use.
+func (t *watchTable) listOwned() []*watch {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	inherited := map[base.NodeID][]uint64{}
-	for sequence, existing := range t.bySequence {
-		if existing.origin.isKnown() && existing.term != term {
-			inherited[existing.origin.node] = append(inherited[existing.origin.node], sequence)
-		}
-	}
-	return inherited
+	owned := slices.Collect(maps.Values(t.bySequence))
+	t.mutex.Unlock()
+	slices.SortFunc(owned, func(left, right *watch) int { return cmp.Compare(left.sequence, right.sequence) })
+	return slices.DeleteFunc(owned, func(listed *watch) bool { return !listed.origin.isKnown() })
 }

@@ -48,9 +48,10 @@ type Evidence struct {
 	Key []byte
 }
 
-// AppendEvidenceKey appends the key of a record of KindEvidence to buffer.
+// AppendEvidenceKey appends the key of a record of KindEvidence to buffer. The sequence 0 gives the lower bound of all
+// evidence, which is above the records of ExecDigest.
 func AppendEvidenceKey(buffer []byte, startSlot base.Slot, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(AppendKey(buffer, startSlot, KindEvidence, nil), sequence)
+	return binary.BigEndian.AppendUint64(AppendKey(buffer, startSlot, KindEvidence, nil), max(sequence, 1))
 }
 
 // AppendEvidenceHeader starts a record of KindEvidence. Its entries follow up to the end.

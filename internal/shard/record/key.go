@@ -30,7 +30,7 @@ const (
 	KindIntent Kind = 0x01
 	// KindWaiter is an unapplied command that waits for an intent. Snapshot readers ignore it.
 	KindWaiter Kind = 0x02
-	// KindWatch is the state of one WATCH command. Snapshot readers ignore it.
+	// KindWatch is the state of one WATCH command, or the list of the buckets of ExecDigest. Snapshot readers ignore it.
 	KindWatch Kind = 0x03
 	// KindWatermark holds the lowest attempt sequence of one coordinator on which the shard still
 	// votes. Its name is the 4-byte id of that node. Snapshot readers ignore it.
@@ -39,6 +39,7 @@ const (
 	KindVoteUpdates Kind = 0x05
 	KindVotePage    Kind = 0x06
 	// KindEvidence is a list of Evidence. Its name is an 8-byte sequence. Backups omit it.
+	// DueKeys and ExecDigest use this kind too, with names that sort before all evidence.
 	KindEvidence Kind = 0x0f
 	// KindValue is a Value. Its name is the user's key.
 	KindValue Kind = 0x10

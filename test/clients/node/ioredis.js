@@ -24,6 +24,39 @@ class OrderedCluster extends Cluster {
     command.reject(redirection.error);
     return command.promise;
   }
+
+  // It would also send MULTI on another connection than its WATCH, where it runs unconditionally.
+  #watchRoutes = new Set();
+
+  watch(...args) {
+    const callback = typeof args.at(-1) === "function" ? args.pop() : undefined;
+    const command = new Command("watch", args, { replyEncoding: "utf8", keyPrefix: this.options.keyPrefix }, callback);
+    const route = { slot: command.getSlot() }; // ioredis sets route.redis to the connection, and follows no redirect.
+    this.#watchRoutes.add(route);
+    return super.sendCommand(command, undefined, route).catch((error) => {
+      this.#watchRoutes.delete(route);
+      this.refreshSlotsCache();
+      if (!callback) throw error;
+    });
+  }
+
+  multi(...args) {
+    if (this.#watchRoutes.size === 0) return super.multi(...args);
+    const [node, ...otherNodes] = new Set([...this.#watchRoutes].map((route) => route.redis));
+    if (!node || otherNodes.length > 0) {
+      this.unwatch().catch(() => {});
+      throw new Error("TRYAGAIN the watches are not on one connection; repeat the transaction from its first WATCH");
+    }
+    this.#watchRoutes.clear();
+    return node.multi(...args);
+  }
+
+  async unwatch() {
+    const replies = [...this.#watchRoutes].map((route) => super.sendCommand(new Command("unwatch"), undefined, route));
+    this.#watchRoutes.clear();
+    await Promise.all(replies);
+    return "OK";
+  }
 }
 
 export async function connect(addresses) {
@@ -31,6 +64,7 @@ export async function connect(addresses) {
   async function send(name, ...args) {
     if (/^multi$/i.test(name)) throw new Error("ERR the commands behind MULTI can take another connection; use cluster.multi");
     try {
+      if (/^(un)?watch$/i.test(name)) return await cluster[name.toLowerCase()](...args);
       return await cluster.sendCommand(new RoutedCommand(name, args, { replyEncoding: "utf8" }));
     } catch (error) {
       // ioredis does not reload the slot map after a timeout.

@@ -14,7 +14,8 @@ export async function connectReplaceable(addresses, { connect, send, close }) {
     close(previous);
   }
   async function sendWithTimeout(...args) {
-    if (/^(watch|multi)$/i.test(args[0])) throw new Error("ERR the commands behind MULTI can take another connection; use TXN");
+    if (/^watch$/i.test(args[0])) throw new Error("ERR this library can send EXEC without its WATCH; use IFEQ");
+    if (/^multi$/i.test(args[0])) throw new Error("ERR the commands behind MULTI can take another connection; use TXN");
     await replacement;
     const client = current;
     const timeout = new Error("timeout");

@@ -27,7 +27,20 @@ async function checkWatchesOnTwoConnectionsFailMulti() {
   await client.cluster.append("lost-watch", "x").catch(() => {});
   await waitForConnection();
   await client.cluster.watch("{two}second");
-  assert.equal(await client.cluster.multi().mset("{two}first", 2, "{two}second", 2).exec(), null);
+  assert.throws(() => client.cluster.multi(), /TRYAGAIN/);
+}
+
+async function checkRedirectedWatchFails() {
+  await assert.rejects(client.cluster.watch("redirected"), /MOVED/);
+  await client.cluster.unwatch();
+}
+
+// The watched key is in another slot than the MULTI, so no server can recognize this EXEC.
+async function checkMultiNeedsTheConnectionOfItsWatch() {
+  await client.cluster.watch("guard");
+  await client.cluster.append("lost-guard", "x").catch(() => {});
+  await waitForConnection();
+  await assert.rejects(async () => client.cluster.multi().set("guarded", 1).exec());
 }
 
 await client.cluster.pipeline().set("{a}state", "pending").set("{a}state", "paid").exec();
@@ -42,6 +55,8 @@ await client.cluster.multi().set("watched", 1).exec().catch(() => {});
 await waitForConnection();
 await checkWatchPrecedesLaterCommands();
 await checkWatchesOnTwoConnectionsFailMulti();
+await checkRedirectedWatchFails();
+await checkMultiNeedsTheConnectionOfItsWatch();
 assert.deepEqual(await setWatchedKey("other"), [[null, "OK"]]);
 await transfer(client, "pay", "payer", "payee", 1);
 client.close();

@@ -38,9 +38,25 @@ class SingleAttemptPipeline(PipelineStrategy):
         return [command.result for command in stack]
 
 
-class ReloadingTransaction(TransactionStrategy):
+class SingleSocketTransaction(TransactionStrategy):
+    """redis-py would send MULTI on another connection than its WATCH, where it runs unconditionally."""
+
     # These errors reload the slot map. redis-py would stay on a frozen node.
     CONNECTION_ERRORS = (*TransactionStrategy.CONNECTION_ERRORS, redis.TimeoutError)
+    watched_socket = None
+
+    def _get_client_and_connection_for_transaction(self) -> tuple:
+        node, connection = super()._get_client_and_connection_for_transaction()
+        if self._watching and self.watched_socket not in (None, connection._sock):
+            self.reset()  # As after every WatchError, the pipeline can start again.
+            raise redis.WatchError("The connection of WATCH was replaced")
+        self.watched_socket = connection._sock
+        return node, connection
+
+    def _validate_watch(self) -> None:
+        if not self._watching:
+            self.watched_socket = None
+        super()._validate_watch()
 
 
 class Client(RedisCluster):
@@ -52,7 +68,7 @@ class Client(RedisCluster):
     def pipeline(self, transaction: bool | None = None, shard_hint: None = None) -> ClusterPipeline:
         pipeline = super().pipeline(transaction, shard_hint)
         pipeline.retry, pipeline.reinitialize_steps = Retry(NoBackoff(), 0), 1
-        pipeline._execution_strategy = (ReloadingTransaction if transaction else SingleAttemptPipeline)(pipeline)
+        pipeline._execution_strategy = (SingleSocketTransaction if transaction else SingleAttemptPipeline)(pipeline)
         return pipeline
 
     def _execute_pipeline_by_slot(self, command: str, slots_to_args: dict) -> list:

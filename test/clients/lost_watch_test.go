@@ -1,0 +1,107 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+// watchOnLeader returns a connection to the leader of key that has watched key.
+func watchOnLeader(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, key string) (connection *redis.Conn) {
+	clustertest.WaitUntil(t, func() error {
+		client := redis.NewClient(&redis.Options{Addr: cluster.FindLeader(key).ClientAddress, MaxRetries: -1})
+		t.Cleanup(func() { _ = client.Close() })
+		connection = client.Conn()
+		return connection.Do(ctx, "WATCH", key).Err()
+	})
+	return connection
+}
+
+func TestRestoreKeepsWatches(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.NewContext(t)
+	client := cluster.NewClient()
+	cluster.Must(client.Set(ctx, "open", 100, 0).Err())
+	watchOnLeader(ctx, t, cluster, "open")
+	cluster.Must(incrementInMulti(ctx, watchOnLeader(ctx, t, cluster, "executed"), "executed"))
+	snapshotID := cluster.MustCreateSnapshot().ID
+	for range 2 {
+		cluster.MustRunAdmin("restore", snapshotID, "--replace")
+		for key, expectedCode := range map[string]string{"open": "TRYAGAIN Not applied: this user has an unfinished WATCH", "executed": "UNKNOWN This EXEC was not executed"} {
+			if err := incrementOnNewConnection(ctx, cluster, key); !redis.HasErrorPrefix(err, expectedCode) {
+				t.Errorf("error of the resend for %s = %v, expected %s", key, err, expectedCode)
+			}
+		}
+		cluster.Must(incrementOnNewConnection(ctx, cluster, "never watched"))
+		cluster.Must(incrementInMulti(ctx, watchOnLeader(ctx, t, cluster, "open"), "{open}retry"))
+	}
+}
+
+func TestFormerLeaderForwardsTheEndOfAWatch(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 1}), clustertest.NewContext(t)
+	unwatched, executed := watchOnLeader(ctx, t, cluster, "unwatched"), watchOnLeader(ctx, t, cluster, "executed")
+	leader := cluster.FindLeader("executed")
+	cluster.MustRunAdmin("node", "drain", fmt.Sprint(leader.ID()), "--leaders-only")
+	clustertest.WaitUntil(t, func() error {
+		if err := executed.Get(ctx, "executed").Err(); !redis.HasErrorPrefix(err, "MOVED") {
+			return fmt.Errorf("error of GET on the former leader = %w, expected MOVED", err)
+		}
+		return nil
+	})
+	cluster.Must(unwatched.Do(ctx, "UNWATCH").Err())
+	if err := incrementInMulti(ctx, executed, "executed"); err == nil {
+		t.Fatal("the watched EXEC has succeeded on the former leader, expected null")
+	}
+	client := cluster.NewClient()
+	for _, key := range []string{"unwatched", "{executed}other"} {
+		clustertest.WaitUntil(t, func() error { return incrementInMulti(ctx, client, key) })
+	}
+	if err := incrementInMulti(ctx, client, "executed"); err == nil {
+		t.Error("the resend of the failed EXEC has succeeded, expected TRYAGAIN")
+	}
+}
+
+// A server sees the same requests if a proxy has dropped the reply, and the MULTI is the resend.
+func TestKnownIssuePlainMultiGetsUnknownAfterAnIdenticalWatchedOne(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.NewContext(t)
+	watcher := watchOnLeader(ctx, t, cluster, "counter")
+	cluster.Must(incrementInMulti(ctx, watcher, "counter"))
+	cluster.Must(watcher.Get(ctx, "counter").Err())
+	testkit.ExpectFailure(t, incrementOnNewConnection(ctx, cluster, "counter"), "^UNKNOWN This EXEC was not executed")
+}
+
+// A server sees the same requests if only the client has noticed a break, and the MULTI is the resend.
+func TestKnownIssueForgottenWatchRefusesPlainMulti(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.NewContext(t)
+	cluster.Must(watchOnLeader(ctx, t, cluster, "counter").Ping(ctx).Err())
+	testkit.ExpectFailure(t, incrementOnNewConnection(ctx, cluster, "counter"), "^TRYAGAIN Not applied: this user has an unfinished WATCH")
+}
+
+// The cluster version of release 0.2.1 stores no user with a watch, and its nodes must be able to roll back.
+func TestKnownIssueResentExecOverwritesBeforeUpgradeFinalize(t *testing.T) {
+	t.Parallel()
+	oldBinary, newBinary := clustertest.BuildRelease(t, clustertest.Release021), clustertest.BuildBinary(t)
+	cluster := clustertest.Start(t, devcluster.Options{Binary: oldBinary, NodeCount: 1})
+	node := cluster.Nodes()[0]
+	node.Kill()
+	node.Command[0] = newBinary
+	cluster.Must(node.Start())
+	ctx := clustertest.NewContext(t)
+	watchOnLeader(ctx, t, cluster, "balance")
+	client := cluster.NewClient()
+	cluster.Must(client.Set(ctx, "balance", 0, 0).Err())
+	var violation error
+	if err := incrementOnNewConnection(ctx, cluster, "balance"); err == nil {
+		violation = fmt.Errorf("the EXEC without its watch has left the balance %s", client.Get(ctx, "balance").Val())
+	}
+	testkit.ExpectFailure(t, violation, "has left the balance 1$")
+}

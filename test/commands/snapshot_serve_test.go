@@ -76,6 +76,10 @@ func TestServedSnapshotAnswersAsTheClusterDid(t *testing.T) {
 	served.expectReply("PTTL payee", ttl)
 	served.expectReply("TTL payee", ":3")
 	served.expectReply("MGET payer payee", `*["-5" "5"]`)
+	served.expectReply("WATCH payer payee", "+OK")
+	if reply, expected := served.runPipeline("MULTI", "GET payer", "GET payee", "MGET payee payer", "EXEC")[4].String(), `*["-5" "5" *["5" "-5"]]`; reply != expected {
+		t.Errorf("reply to a MULTI with keys of several slots = %s, expected %s", reply, expected)
+	}
 
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}})
 	defer client.Close()

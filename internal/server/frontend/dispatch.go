@@ -134,8 +134,8 @@ func (c *connection) execute(call *call, command *command, arguments [][]byte) (
 	if command.handle != nil {
 		return command.handle(c, call, arguments)
 	}
-	call.slot, err = command.findSlot(arguments)
-	if err != nil && (!c.server.IsReadOnly || !errors.Is(err, errCrossSlot)) {
+	call.slot, err = c.findRoutingSlot(command, arguments)
+	if err != nil {
 		return err
 	}
 	if err := call.addOperation(command, arguments); err != nil {
@@ -177,6 +177,15 @@ func (c *command) findSlot(arguments [][]byte) (slot base.Slot, err error) {
 		slot = keySlot
 	}
 	return slot, nil
+}
+
+// findRoutingSlot is command.findSlot, except that a read-only server, which has one shard, has all keys in slot 0.
+func (c *connection) findRoutingSlot(command *command, arguments [][]byte) (base.Slot, error) {
+	slot, err := command.findSlot(arguments)
+	if c.server.IsReadOnly && (err == nil || errors.Is(err, errCrossSlot)) {
+		return 0, nil
+	}
+	return slot, err
 }
 
 func checkKey(key []byte) error     { return checkSize("key", key, kv.MaxKeyBytes) }

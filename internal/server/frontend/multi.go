@@ -119,7 +119,7 @@ func handleWatch(c *connection, call *call, arguments [][]byte) (err error) {
 			c.multi.recordRefusedWatch(call)
 		}
 	}()
-	slot, err := commandsByName["watch"].findSlot(arguments)
+	slot, err := c.findRoutingSlot(commandsByName["watch"], arguments)
 	if err != nil {
 		return err
 	}
@@ -196,9 +196,15 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 	}
 	var routeErr error
 	if command.code != 0 && command.keys.getLastKeyIndex(arguments) > 0 {
-		slot, err := command.findSlot(arguments)
+		slot, err := c.findRoutingSlot(command, arguments)
 		if err != nil {
 			return err
+		}
+		// At EXEC, this error would fail only its own command. Valkey has no such error there.
+		for _, argument := range arguments {
+			if err := checkValue(argument); err != nil {
+				return err
+			}
 		}
 		// For a key outside the watched shard, EXEC gives CROSSSLOT wherever that key is.
 		if watched := c.multi.watchedSlots; !watched.hasSlot || watched == c.selectShard(slot) {

@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
 	"github.com/lirawell/stillpoint/internal/tooling/importer"
 )
 
@@ -108,6 +109,7 @@ func findClusterOptions(ctx context.Context, flags *adminFlags) (options redis.C
 		return options, status, fmt.Errorf("the cluster version is %d, expected at least %d; upgrade the cluster first", status.ClusterVersion, base.MinClusterVersion)
 	}
 	options = redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
+	options.OnConnect = batchclient.NewClusterCheck(status.ClusterID)
 	logging.Disable() // The caller reports the errors that outlast its retries.
 	return options, status, nil
 }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -69,10 +70,19 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	// A write to a closed pipe must not end a server, or a command that is cancelling its operation.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if !servesClients(os.Args[1:]) {
+		os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
 	stderr := standardError{logwriter.New(os.Stderr)}
 	status := runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, stderr)
 	stderr.Flush(logFlushTimeout)
 	os.Exit(status)
+}
+
+// servesClients reports whether the command in arguments must rather drop messages than wait for their reader.
+func servesClients(arguments []string) bool {
+	command, _, err := newRootCommand().Find(arguments)
+	return err == nil && slices.Contains([]string{"server", "serve", "dev"}, command.Name())
 }
 
 // standardError is os.Stderr with writes that do not block.

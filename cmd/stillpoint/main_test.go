@@ -105,3 +105,11 @@ func TestCertsAndUserCommandsProduceWhatAServerNeeds(t *testing.T) {
 		t.Fatal("removed user alice can authenticate")
 	}
 }
+
+func TestOnlyServersDropMessagesForASlowReader(t *testing.T) {
+	for arguments, expected := range map[string]bool{"server --data-dir data": true, "--log-level debug snapshot serve latest": true, "import server": false} {
+		if actual := servesClients(strings.Fields(arguments)); actual != expected {
+			t.Errorf("servesClients(%s) = %t, expected %t", arguments, actual, expected)
+		}
+	}
+}

@@ -2,6 +2,7 @@
 package base
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 )
@@ -59,3 +60,8 @@ func (r ReplicaID) Node() NodeID { return NodeID(r) }
 
 // Serial returns the serial number of the replica within its group.
 func (r ReplicaID) Serial() uint32 { return uint32(r >> 32) }
+
+// FormatNodeNamePrefix returns the start of the name that CLUSTER MYID gives for each node of a cluster.
+func FormatNodeNamePrefix(clusterID string) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(clusterID)))
+}

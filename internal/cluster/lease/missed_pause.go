@@ -98,5 +98,11 @@ func (g *Grantor) PublishPause(ctx context.Context, unconfirmedNodes []base.Node
 		return admin.Errorf(admin.ErrConflict, "the pause applies in the cluster, but nodes %v did not confirm it, and may keep taking writes, because the repository "+
 			"cannot record it (%v); repeat this command once the repository works, or those nodes run or are removed", unconfirmedNodes, err)
 	}
+	// A node that has missed a change of repository reads only the former one.
+	g.fenceFormerRepositories(ctx)
+	if locations := system.ListFormerRepositories(g.GetTopology()); len(locations) > 0 {
+		return admin.Errorf(admin.ErrConflict, "the pause applies in the cluster, but nodes %v did not confirm it, and may keep taking writes, because the former repository %s "+
+			"cannot record it; repeat this command once that works, or those nodes run or are removed", unconfirmedNodes, locations[0])
+	}
 	return syncutil.Sleep(ctx, fenceDuration)
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -51,5 +52,16 @@ func TestUsersFileMayHaveCarriageReturnsAsLineEnds(t *testing.T) {
 	accounts, err := parseAccounts("# comment\rreader:read:" + newTestAccount(t, "any", "test-password", RoleRead).PasswordHash + "\r")
 	if err != nil || len(accounts) != 1 {
 		t.Errorf("accounts = %+v with error %v, expected one", accounts, err)
+	}
+}
+
+func TestChangedFileIsNoticedDespiteItsFormerTimeAndSize(t *testing.T) {
+	path := writeTestFile(t, "")
+	describeText := func(text string) string {
+		requireNoError(t, errors.Join(os.WriteFile(path, []byte(text), 0o600), os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))))
+		return describeFiles([]string{path})
+	}
+	if describeText("old") == describeText("new") {
+		t.Error("the descriptions of two contents are equal, expected a difference")
 	}
 }

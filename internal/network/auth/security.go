@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -141,8 +142,8 @@ func watchFiles(ctx context.Context, paths []string, loadedVersion string, reloa
 func describeFiles(paths []string) string {
 	var description []byte
 	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			description = fmt.Appendf(description, "%d %d", info.ModTime().UnixNano(), info.Size())
+		if contents, err := os.ReadFile(path); err == nil { // Some deployments give all files one modification time.
+			description = fmt.Appendf(description, "%x", sha256.Sum256(contents))
 		}
 		description = append(description, ';')
 	}

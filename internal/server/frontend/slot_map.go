@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"net"
 	"slices"
@@ -47,8 +46,7 @@ func formatClientAddress(node *topology.Node) string {
 }
 
 func formatNodeName(current *topology.Topology, node base.NodeID) string {
-	digest := sha256.Sum256([]byte(current.ClusterID))
-	return fmt.Sprintf("%x%08x", digest[:16], node)
+	return fmt.Sprintf("%s%08x", base.FormatNodeNamePrefix(current.ClusterID), node)
 }
 
 type encodingKey struct {

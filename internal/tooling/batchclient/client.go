@@ -195,6 +195,9 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(context.Context
 }
 
 func isRetryable(err error) bool {
+	if errors.Is(err, errOtherCluster) {
+		return false
+	}
 	reply, isReply := errors.AsType[redis.Error](err)
 	return !isReply || redis.IsMaxClientsError(reply) || slices.ContainsFunc([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWN"},
 		func(code string) bool { return redis.HasErrorPrefix(reply, code) })

@@ -37,9 +37,11 @@ func findDelimiter(start []byte) rune {
 
 // csvDecoder reads CSV with a header.
 type csvDecoder struct {
-	input      recordLimiter
-	rows       *csv.Reader
-	header     []string
+	input  recordLimiter
+	rows   *csv.Reader
+	header []string
+	// isPadded says which names of the header end with white space.
+	isPadded   []bool
 	timeZone   *time.Location
 	lineNumber int
 }
@@ -56,7 +58,7 @@ func newCSVDecoder(input io.Reader, delimiter rune, timeZone *time.Location) (*c
 	// encoding/csv would also trim empty cells.
 	d.rows.TrimLeadingSpace = delimiter != '\t' && len(header) > 1 && strings.HasPrefix(header[1], " ")
 	for _, name := range header {
-		d.header = append(d.header, normalizeColumnName(name))
+		d.header, d.isPadded = append(d.header, normalizeColumnName(name)), append(d.isPadded, endsWithPadding(name))
 	}
 	if err != nil || !d.hasColumn("key") && !d.hasColumn("key_base64") {
 		return nil, errors.New(`unknown format: expected a CSV header such as "key,value" in the first line, JSON Lines, a JSON array or an RDB file, uncompressed`)
@@ -72,6 +74,8 @@ func newCSVDecoder(input io.Reader, delimiter rune, timeZone *time.Location) (*c
 	}
 	return d, nil
 }
+
+func endsWithPadding(cell string) bool { return strings.TrimRight(cell, " \t\r") != cell }
 
 func normalizeColumnName(name string) string {
 	return strings.Join(strings.Fields(strings.ToLower(strings.TrimPrefix(name, "\ufeff"))), "_")
@@ -128,6 +132,9 @@ func (d *csvDecoder) parseRow(row []string) (Record, error) {
 	for index, cell := range row {
 		if !utf8.ValidString(cell) {
 			return Record{}, errInvalidUTF8
+		}
+		if d.isPadded[index] && endsWithPadding(cell) {
+			return Record{}, fmt.Errorf("column %d ends with white space or a second CR, as it does in the header; remove that from every line", index+1)
 		}
 		if cell != "" && d.header[index] == "" {
 			return Record{}, fmt.Errorf("column %d has no name in the header", index+1)

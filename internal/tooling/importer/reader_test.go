@@ -132,6 +132,8 @@ func TestMalformedFileIsRefused(t *testing.T) {
 		"acct:1,500\n":                               "expected a CSV header",
 		"key,value,ttl\n":                            `column "ttl"`,
 		"key,value\na,1\n\ufeffValue,Key\n":          "line 3: the row repeats the header",
+		"key,value\r\r\na,text\r\r\n":                "ends with white space or a second CR",
+		"key | value\na | text\n":                    "ends with white space",
 		" \n":                                        "the input is empty",
 		"key,value,key\n":                            "twice",
 		"key,value\na,1,000\n":                       "line 2: found 3 cells",

@@ -1,0 +1,9 @@
+# 2105: A replaced password kept working
+
+**Found by.** an independent model that tested users and passwords.
+
+**Cause.** A change was recognized by the time and the size of the file, which some deployments keep.
+
+**Fix.** The contents are hashed.
+
+**Test.** `TestChangedFileIsNoticedDespiteItsFormerTimeAndSize`.

@@ -240,6 +240,9 @@ func (s *chainSet) listCutShards(extension *chainExtension) ([]repository.Shard,
 	}
 	for _, job := range extension.adopted {
 		for _, result := range job.finished.Results {
+			if markIndex := shards[result.ID-1].AppliedIndex; result.AppliedIndex > markIndex { // A follower can apply before its leader.
+				return nil, fmt.Errorf("shard %d was merged up to index %d, which follows its mark %d", result.ID, result.AppliedIndex, markIndex)
+			}
 			shards[result.ID-1].Pieces = slices.Concat(result.Pieces, shards[result.ID-1].Pieces)
 		}
 	}

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/export"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 func TestIdleShardLeavesItsPackWithinTheMaximumAge(t *testing.T) {
@@ -48,6 +51,17 @@ func TestNewCoordinatorDoesNotTakeAGrownChainForAShortOne(t *testing.T) {
 			if shard.AfterIndex == 0 {
 				t.Fatalf("cut %d uploaded shard %d in full, expected an increment", len(cuts), shard.ID)
 			}
+		}
+	}
+}
+
+func TestCutAdoptsNoBaseThatFollowsItsMark(t *testing.T) {
+	chains := chainSet{termState: &termState{catalog: Catalog{DecidedIndexes: []uint64{5}}}}
+	for baseIndex, isAdopted := range map[uint64]bool{8: true, 9: false} {
+		merge := &mergeJob{finished: &FinishedMerge{Results: []export.Result{{Shard: repository.Shard{ID: 1, AppliedIndex: baseIndex}}}}}
+		_, err := chains.listCutShards(&chainExtension{adopted: []*mergeJob{merge}, afterIndexes: []uint64{5}, exported: []repository.Shard{{ID: 1, AfterIndex: 5, AppliedIndex: 8}}})
+		if (err == nil) != isAdopted {
+			t.Errorf("error for a base at index %d and the mark 8 = %v, expected none: %t", baseIndex, err, isAdopted)
 		}
 	}
 }

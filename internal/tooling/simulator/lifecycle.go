@@ -174,13 +174,20 @@ func (s *simulation) checkSchedule() {
 }
 
 // isRetentionApplied reports whether the policy would expire no snapshot that is listed. Cuts of data
-// that a restore was replacing do not count, and the last whole cuts stay beside newer partial ones.
+// that a restore was replacing do not count, and the last whole snapshots stay beside newer partial cuts and kept points.
 func (s *simulation) isRetentionApplied() bool {
 	stored := s.getCatalog()
 	numbers := slices.DeleteFunc(s.repository.listComplete(), func(number uint64) bool { return s.repository.cuts[formatSnapshotID(number)].manifest.IsReplaced })
 	keepCount := s.lifecycle.keepCount
-	whole := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool { return s.repository.isPartial(formatSnapshotID(number)) })
-	return keepCount == 0 || !slices.ContainsFunc(numbers[:max(len(numbers)-keepCount, 0)], func(number uint64) bool {
-		return !stored.IsHeld(formatSnapshotID(number)) && !slices.Contains(whole[max(len(whole)-keepCount, 0):], number)
+	isPartial := func(number uint64) bool { return s.repository.isPartial(formatSnapshotID(number)) }
+	withoutPoints := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool {
+		return s.repository.cuts[formatSnapshotID(number)].manifest.Kind == productionrepository.KindPoint
+	})
+	var kept []uint64
+	for _, selected := range [][]uint64{numbers, slices.DeleteFunc(slices.Clone(numbers), isPartial), withoutPoints, slices.DeleteFunc(slices.Clone(withoutPoints), isPartial)} {
+		kept = append(kept, selected[max(len(selected)-keepCount, 0):]...)
+	}
+	return keepCount == 0 || !slices.ContainsFunc(numbers, func(number uint64) bool {
+		return !stored.IsHeld(formatSnapshotID(number)) && !slices.Contains(kept, number)
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -132,12 +133,9 @@ func (d *damagedState) writeValues(ctx context.Context, start, end base.Slot, li
 	return errors.Join(ignoreDamage(contents.DumpPendingWrites(d, d.Get, start, lines)), lines.Flush())
 }
 
-// openDamagedState halts the replica of group, and returns its state after all logged entries.
-func (s *Service) openDamagedState(ctx context.Context, group base.GroupID) (*damagedState, error) {
-	task, err := s.Host.HaltReplica(group)
-	if err != nil {
-		return nil, err
-	}
+// openDamagedState returns the state of the halted replica of task after the entries of task.
+func (s *Service) openDamagedState(ctx context.Context, task *multiraft.ApplyTask) (*damagedState, error) {
+	group := task.Group
 	stored, err := s.Engine.OpenGroup(group)
 	if err != nil {
 		return nil, err
@@ -157,11 +155,15 @@ func (s *Service) openDamagedState(ctx context.Context, group base.GroupID) (*da
 func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica base.ReplicaID) error {
 	s.dumps.mutex.Lock()
 	defer s.dumps.mutex.Unlock()
-	id := dumpID{group, replica}
-	if err := s.dumps.checkSpace(id, s.Engine.MeasureDiskSpace()); err != nil {
+	if err := s.dumps.checkSpace(dumpID{group, replica}, s.Engine.MeasureDiskSpace()); err != nil {
 		return err
 	}
-	state, err := s.openDamagedState(ctx, group)
+	return s.Host.HaltReplica(group, func(task *multiraft.ApplyTask) error { return s.dumpHaltedReplica(ctx, task, replica) })
+}
+
+func (s *Service) dumpHaltedReplica(ctx context.Context, task *multiraft.ApplyTask, replica base.ReplicaID) error {
+	group, id := task.Group, dumpID{task.Group, replica}
+	state, err := s.openDamagedState(ctx, task)
 	if err != nil {
 		return err
 	}

@@ -8,10 +8,19 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// HaltReplica stops applying entries to the damaged replica of group. It returns the logged entries,
-// committed or not, that continue the replica's state, up to the first one that cannot be read.
-func (h *Host) HaltReplica(group base.GroupID) (*ApplyTask, error) {
+// HaltReplica stops applying entries to the damaged replica of group. It passes readState the logged entries,
+// committed or not, that continue the replica's state, up to the first one that cannot be read. Until readState returns, no
+// repair or removal changes that state, so readState has the exclusive use of the group's storage.Batch.
+func (h *Host) HaltReplica(group base.GroupID, readState func(*ApplyTask) error) error {
 	defer h.replicas.lockLifecycle(group)()
+	task, err := h.loadHaltedEntries(group)
+	if err != nil {
+		return err
+	}
+	return readState(task)
+}
+
+func (h *Host) loadHaltedEntries(group base.GroupID) (*ApplyTask, error) {
 	hosted, task := h.replicas.get(group), &ApplyTask{Group: group}
 	if hosted == nil {
 		return nil, storage.ErrNoGroup

@@ -59,6 +59,9 @@ const (
 
 	// FeatureCheckpoints is the local checkpoints, their setting, and the databases that a restore clones from them.
 	FeatureCheckpoints Feature = 4
+
+	// FeatureLoggedTermEnds is the record of the Raft log that has the last index of each compacted term.
+	FeatureLoggedTermEnds Feature = 5
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

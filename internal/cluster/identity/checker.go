@@ -281,6 +281,11 @@ func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error
 	}
 	var checkErr error
 	for index, response := range responses {
+		for _, sequence := range [...]*uint64{&response.SeenSequence, &response.RecordedSequence} {
+			if c.Host.IsLossSuperseded(nodes[index], *sequence) {
+				*sequence = 0
+			}
+		}
 		checkErr = cmp.Or(checkErr, c.start.handleResponse(nodes[index], response), c.MergeTopology(response.Delta, nil))
 	}
 	return cmp.Or(c.checkExclusion(errors.Join(callErrs...)), checkErr)

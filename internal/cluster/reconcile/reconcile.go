@@ -86,6 +86,7 @@ func (r *Reconciler) reconcileReplicas() {
 			r.Fail(err)
 			return
 		}
+		r.Host.SetClusterVersion(current.ClusterVersion)
 		if current.Generation != generation {
 			r.waitForStagedInstallations()
 			generation = current.Generation

@@ -24,6 +24,13 @@ func (h *Host) CheckLogSequence(seen uint64) error {
 	return history.Check(seen)
 }
 
+// IsLossSuperseded reports whether this disk has lost the frame seen, and has the later history of each group that it shares with peer.
+func (h *Host) IsLossSuperseded(peer base.NodeID, seen uint64) bool {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return h.core.isLossSuperseded(peer, seen)
+}
+
 // GetSeenSequence implements rollback.Log.
 func (h *Host) GetSeenSequence(node base.NodeID) uint64 {
 	h.coreMutex.Lock()
@@ -94,7 +101,10 @@ func (h *Host) FindNearestCommitted(entries []EntryID) (nearest []EntryID) {
 	defer h.coreMutex.Unlock()
 	for _, entry := range entries {
 		if r := h.core.replicas[entry.Group]; r != nil && r.install == nil {
-			index := max(min(entry.Index, r.getCommittedIndex()), r.log.compactedIndex)
+			index := min(entry.Index, r.getCommittedIndex())
+			if r.log.findTerm(index) == 0 {
+				index = max(index, r.log.compactedIndex)
+			}
 			nearest = append(nearest, EntryID{Group: r.group, Index: index, Term: r.getTermBound(index)})
 		}
 	}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -47,6 +48,8 @@ type testCluster struct {
 	nodes     map[base.NodeID]testNode
 	// The file systems are for the nodes that start from now on.
 	logFileSystem, engineFileSystem vfs.FS
+	// machine, unless nil, replaces counterMachine.
+	machine StateMachine
 }
 
 func must(t *testing.T, err error) {
@@ -83,8 +86,10 @@ func (c *testCluster) startNode(id base.NodeID) *Host {
 	must(c.t, err)
 	host, err := Open(Config{
 		Node: id, LogDirectory: filepath.Join(c.getDirectory(id), "log"), Engine: engine, Transport: peers, Logger: slog.New(slog.DiscardHandler),
-		OpenStateMachine: func(base.GroupID, storage.Reader) (StateMachine, error) { return counterMachine{}, nil },
-		LogFileSystem:    c.logFileSystem,
+		OpenStateMachine: func(base.GroupID, storage.Reader) (StateMachine, error) {
+			return cmp.Or[StateMachine](c.machine, counterMachine{}), nil
+		},
+		LogFileSystem: c.logFileSystem,
 	})
 	must(c.t, err)
 	host.Start()

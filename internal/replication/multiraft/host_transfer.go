@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/transfer"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -17,7 +19,15 @@ import (
 // whose log has yet to reach the state of a repair.
 const maxOfferCount = 10
 
+// termEndsMethod returns the callee's result of ListTermEnds.
+var termEndsMethod = transport.Method[base.GroupID, []base.TermEnd]{Name: "transfer.list_term_ends"}
+
+const termEndsTimeout = 30 * time.Second
+
 func (h *Host) startTransfers() {
+	termEndsMethod.Handle(h.config.Transport, func(_ context.Context, _ base.NodeID, group base.GroupID) ([]base.TermEnd, error) {
+		return h.ListTermEnds(group), nil
+	})
 	h.transfers = transfer.NewService(transfer.Config{
 		Engine: h.config.Engine, Transport: h.config.Transport, Pacer: h.config.Pacer, Memory: h.config.TransferMemory,
 		FindGroup: func(group base.GroupID) *storage.Group {
@@ -79,12 +89,24 @@ func (h *Host) receiveState(requested Transfer) error {
 	ctx, cancel := h.watchPeer(requested.From.Node())
 	defer cancel()
 	request := transfer.Request{Group: requested.Group, From: requested.From.Node(), CanUse: requested.CanUse, IsNeededForQuorum: requested.IsNeededForQuorum}
-	if !requested.IsRepair || requested.HasRepairBase {
-		request.LocalIndex = hosted.storage.GetApplied().Index
+	ends, err := h.fetchTermEnds(ctx, requested)
+	if err != nil {
+		return err
 	}
-	err := h.transfers.Receive(ctx, request, func(state transfer.StagedState) error {
+	// An index alone can name a state of another history, which the sender's changes would not replace.
+	if local := hosted.storage.GetApplied(); (!requested.IsRepair || requested.HasRepairBase) && containsEntry(ends, local.Index, local.Term) {
+		request.LocalIndex = local.Index
+	}
+	err = h.transfers.Receive(ctx, request, func(state transfer.StagedState) (err error) {
+		if len(ends) > 0 && truncateTermEnds(ends, state.Applied) == nil {
+			// The sender has applied a later term meanwhile.
+			if ends, err = h.fetchTermEnds(ctx, requested); err != nil {
+				return err
+			}
+		}
+		offer := Offer{Transfer: requested, Applied: state.Applied, Term: state.SenderTerm, TermEnds: truncateTermEnds(ends, state.Applied), IsPartial: state.IsPartial}
 		for range maxOfferCount {
-			isAccepted, err := h.offerState(&Offer{Transfer: requested, Applied: state.Applied, Term: state.SenderTerm, IsPartial: state.IsPartial}, state.Loader)
+			isAccepted, err := h.offerState(new(offer), state.Loader)
 			if isAccepted || err != nil || syncutil.Sleep(h.lifetime, tickInterval) != nil {
 				return err
 			}
@@ -95,6 +117,17 @@ func (h *Host) receiveState(requested Transfer) error {
 		return nil // The Core asks again.
 	}
 	return err
+}
+
+// fetchTermEnds describes the committed log of the sender of requested. The result is empty for release 0.3.0 and earlier.
+func (h *Host) fetchTermEnds(ctx context.Context, requested Transfer) ([]base.TermEnd, error) {
+	ctx, cancel := context.WithTimeout(ctx, termEndsTimeout)
+	defer cancel()
+	ends, err := termEndsMethod.Call(ctx, h.config.Transport, requested.From.Node(), requested.Group)
+	if errors.Is(err, transport.ErrNoHandler) {
+		return nil, nil
+	}
+	return ends, err
 }
 
 func (h *Host) offerState(offer *Offer, loader *storage.Loader) (isAccepted bool, err error) {

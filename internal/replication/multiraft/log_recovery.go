@@ -48,6 +48,9 @@ const (
 	// recordCopiedEntries starts like the first four, and continues with flags, a first index and entries, which are
 	// a part of an entryCopy. It is written from cluster version 3 on.
 	recordCopiedEntries
+	// recordTermEnds starts like the first four, and continues with replicaLog.compactedTermEnds. From
+	// base.FeatureLoggedTermEnds on, it follows each recordCheckpoint and recordReset.
+	recordTermEnds
 )
 
 const applyFlagDamaged = 1
@@ -86,6 +89,7 @@ type Recovery struct {
 	sequences     rollback.History
 	contacts      rollback.Contacts
 	segments      []segmentSize
+	hasTermEnds   bool
 }
 
 // NewRecovery returns an empty Recovery. getApplied returns a group's state in the engine.
@@ -126,6 +130,9 @@ func (y *Recovery) Replay(payload []byte, position raftlog.Position) error {
 			entryCount += y.readReplica(&decoder).replayCopyPart(&decoder, payload, position)
 		case recordCheckpoint, recordReset:
 			y.readReplica(&decoder).replayState(&decoder, kind == recordReset)
+		case recordTermEnds:
+			stored := y.readReplica(&decoder)
+			stored.log.compactedTermEnds, y.hasTermEnds = readTermEnds(&decoder), true
 		case recordInstall:
 			stored := y.readReplica(&decoder)
 			stored.installIndex, stored.installTerm = decoder.ReadUvarint(), decoder.ReadUvarint()

@@ -68,11 +68,14 @@ type logWriter struct {
 	segments []segmentSize
 	// firstIntactSegment follows the last segment in which a read found damage.
 	firstIntactSegment uint32
+	// logsTermEnds is set once the log may have a recordTermEnds.
+	logsTermEnds bool
 }
 
 func (c *Core) startLog(recovery *Recovery) {
 	c.logWriter = logWriter{core: c, next: &logWrite{}, current: &logWrite{}, sequences: recovery.sequences, progressTime: c.now}
 	c.segments, c.contacts, c.initialContacts = recovery.segments, recovery.contacts, recovery.contacts.Nodes
+	c.logsTermEnds = recovery.hasTermEnds
 	c.sequences.StartRun(c.Environment.GetWallTime())
 }
 
@@ -133,6 +136,9 @@ func (w *logWriter) writeReplicaState(kind recordKind, r *replica) {
 	payload := base.AppendUvarints(w.beginReplicaRecord(kind, r), uint64(r.id), r.log.compactedIndex, r.log.compactedTerm)
 	w.next.payload = appendReplicaIDs(payload, r.initialVoters)
 	w.writeApplyState(r)
+	if w.logsTermEnds {
+		w.writeTermEnds(r)
+	}
 }
 
 func (w *logWriter) writeApplyState(r *replica) {

@@ -18,7 +18,7 @@ func (c *Core) Receive(from base.NodeID, payload []byte) error {
 	if decoder.Err() != nil || from == c.Node {
 		return fmt.Errorf("batch header from node %d: %w", from, cmp.Or(decoder.Err(), base.ErrCorrupt))
 	}
-	if err := c.sequences.Check(header.seenSequence); err != nil {
+	if err := c.sequences.Check(header.seenSequence); err != nil && !c.isLossSuperseded(from, header.seenSequence) {
 		return fmt.Errorf("node %d reports: %w", from, err)
 	}
 	p := c.recordHeader(from, header)

@@ -277,6 +277,9 @@ func (r *replica) withholdsEntries(follower base.ReplicaID) bool {
 }
 
 func (r *replica) sendMessage(message *raftpb.Message) {
+	if message.Type == raftpb.MsgAppResp && !message.Reject {
+		r.addCommittedTerm(message)
+	}
 	switch isAppend := message.Type == raftpb.MsgApp; {
 	case isAppend && len(message.Entries) == 0 && !r.leadership.allowsEmptyAppend:
 		// Raft announces each commit with an empty append, which doubles the message count. The next

@@ -30,7 +30,7 @@ func locateEntry(encoded []byte, position raftlog.Position, term uint64) entryLo
 // follower needs, are fetched in the background.
 type replicaLog struct {
 	compactedIndex, compactedTerm uint64
-	// compactedTermEnds has the last entry of each recent term that was compacted in this run.
+	// compactedTermEnds has the last entry of each recent term before compactedTerm. It skips no term.
 	compactedTermEnds []base.TermEnd
 	// locations describes the entries from compactedIndex+1.
 	locations []entryLocation

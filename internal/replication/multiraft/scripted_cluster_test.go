@@ -57,6 +57,8 @@ type scriptedNode struct {
 	inputs       []func()
 	tasks        []*ApplyTask
 	fetches      []*Fetch
+	// mayDiverge makes ErrDiverged stop the node instead of the test.
+	mayDiverge bool
 	// The tasks of blockedGroup, and blocked fetches and log writes, wait for the test.
 	blockedGroup                    base.GroupID
 	areFetchesBlocked, isLogBlocked bool
@@ -132,7 +134,7 @@ func (n *scriptedNode) Send(to base.NodeID, payload []byte) []byte {
 	switch {
 	case c.isCut != nil && c.isCut(n.id, to):
 	case n.linkBytesPerSecond == 0:
-		receiver.inputs = append(receiver.inputs, func() { must(c.t, receiver.Receive(n.id, payload)) })
+		receiver.inputs = append(receiver.inputs, func() { receiver.receiveBatch(n.id, payload) })
 	default:
 		n.linkIdleTime = max(n.linkIdleTime, c.now) + time.Duration(len(payload))*time.Second/time.Duration(n.linkBytesPerSecond)
 		batch := scriptedBatch{payload, n.linkIdleTime}
@@ -142,6 +144,14 @@ func (n *scriptedNode) Send(to base.NodeID, payload []byte) []byte {
 		receiver.arriving[n.id-1] = append(receiver.arriving[n.id-1], batch)
 	}
 	return nil
+}
+
+func (n *scriptedNode) receiveBatch(from base.NodeID, payload []byte) {
+	if err := n.Receive(from, payload); n.mayDiverge && errors.Is(err, ErrDiverged) {
+		n.isDead = true
+	} else {
+		must(n.cluster.t, err)
+	}
 }
 
 func (n *scriptedNode) ReceiveState(transfer Transfer) {

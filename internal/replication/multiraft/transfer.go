@@ -207,6 +207,8 @@ type Offer struct {
 	Applied storage.Applied
 	// Term is the sender's term after it applied the state.
 	Term uint64
+	// TermEnds describes the sender's log up to Applied. It is empty if the sender's release cannot tell.
+	TermEnds []base.TermEnd
 	// IsPartial means that only the changes since the local state were received.
 	IsPartial bool
 	// Done is completed once the Core has decided. If IsAccepted, the environment then finishes the
@@ -245,10 +247,7 @@ func (c *Core) OfferState(offer *Offer) {
 // which is what a repair needs.
 func (s *stateReceiver) considerOffer(offer *Offer) {
 	stored, err := decodeMembership(offer.Applied.Configuration)
-	if offer.Term >= s.hardState.Term {
-		s.checkLeaderEntry(offer.Applied.Index, offer.Applied.Term) // The next Receive reports a conflict.
-	}
-	if err != nil || s.core.divergence != nil {
+	if !s.screenOffer(offer) || err != nil {
 		return
 	}
 	s.processOutput()
@@ -338,6 +337,7 @@ func (s *stateReceiver) finishInstall(offer *Offer) error {
 	index := offer.Applied.Index
 	s.membership = members
 	s.log.reset(index, offer.Applied.Term)
+	s.log.compactedTermEnds = offer.TermEnds[:max(len(offer.TermEnds)-1, 0)]
 	s.log.appliedIndex, s.lastIndex, s.hardState.Commit = index, index, index
 	s.core.writeReset(s.replica)
 	s.core.next.afterSync = append(s.core.next.afterSync, func() {

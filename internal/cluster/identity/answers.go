@@ -105,6 +105,8 @@ func (c *checker) handleCheck(_ context.Context, from base.NodeID, request check
 	}
 	if copied := c.copiedSequences.Load(); copied != nil {
 		response.IsDeclaredCopy = (*copied)[from] == response.SeenSequence
+	} else if seen := c.claims.getClaims().SeenWhenCopied[from]; seen != 0 {
+		response.IsDeclaredCopy = seen == response.SeenSequence
 	}
 	if current.GetShard(topology.SystemShard).FindReplica(c.GetID()) != 0 {
 		// The record only adds to what the log has, so a damaged replica does not silence the witness.

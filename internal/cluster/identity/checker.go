@@ -135,6 +135,10 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 			err = c.readRecords(ctx, c.recorder.getStore(), next.nodes)
 		case storeClaim:
 			claim := witness.Claim{Number: next.number, Token: rand.Text()}
+			if c.start.isNewFork {
+				// A discarded fork of the same id may have left records in the repository that this one is given.
+				claim.Number = max(claim.Number, uint64(max(fault.Now().UnixMilli(), 0)))
+			}
 			err = c.claims.storeOwnClaim(claim, !c.start.peersStoreClaims)
 			c.start.handleStoredClaim(claim)
 		case sendClaim:
@@ -162,7 +166,7 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 func (c *checker) applyAcceptance(pending wait) bool {
 	// The peers may be starting from later copies.
 	awaitsCopies := c.isAcceptedInAdvance && c.start.isBehind && len(c.start.selectByAnswer(c.start.peers, answerNone)) > 0
-	if awaitsCopies && c.start.elapsed < jointStartTimeout || !hasAcceptance(c.Config.Directory) {
+	if awaitsCopies && c.start.elapsed < jointStartTimeout || len(c.start.deferredObjections) > 0 || !hasAcceptance(c.Config.Directory) {
 		return false
 	}
 	c.Logger.Warn("an operator has accepted the disk, although "+string(pending.reason), "nodes", pending.nodes)
@@ -181,17 +185,19 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	if !c.start.isMoved {
 		c.SetAwaitedNodes(pending.nodes, repositoryError)
 	}
+	if repositoryError == "" {
+		c.logWait(pending)
+	} else {
+		c.logWait(pending, "repository_error", repositoryError)
+	}
+	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
+}
+
+func (c *checker) logWait(pending wait, attributes ...any) {
 	if c.warnings[pending.reason] == nil {
 		c.warnings[pending.reason] = &rate.Sometimes{Interval: warningInterval}
 	}
-	c.warnings[pending.reason].Do(func() {
-		if repositoryError == "" {
-			c.Logger.Warn(waitErr.Error())
-		} else {
-			c.Logger.Warn(waitErr.Error(), "repository_error", repositoryError)
-		}
-	})
-	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
+	c.warnings[pending.reason].Do(func() { c.Logger.Warn(pending.describe(), attributes...) })
 }
 
 func (c *checker) admitProcess(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
@@ -33,6 +34,10 @@ type storedClaims struct {
 	AbandonedSequence uint64 `json:"abandoned_sequence,omitempty"`
 	// CopiedSequence is the highest one that the later copies of other disks may have seen.
 	CopiedSequence uint64 `json:"copied_sequence,omitempty"`
+	// SeenWhenCopied holds the sequences that the log had seen of other nodes when it became a declared copy.
+	SeenWhenCopied map[base.NodeID]uint64 `json:"seen_when_copied,omitempty"`
+	// RequiredEntries holds the entries that the later copy of each node has committed, until the local replicas have them.
+	RequiredEntries map[base.NodeID][]rollback.EntryID `json:"required_entries,omitempty"`
 	// NeedsIncarnation is set from the acceptance of a disk that is behind until its cluster has held the incarnation.
 	NeedsIncarnation bool                          `json:"needs_incarnation,omitempty"`
 	Peers            map[base.NodeID]witness.Claim `json:"peers,omitempty"`

@@ -2,9 +2,9 @@ package identity
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -15,54 +15,92 @@ import (
 // joinLaterCopies prepares a disk for peers whose disks may have been copied later. What they have seen of this node no
 // longer stops it, and each group elects a replica that has every entry which any of the copies has committed.
 func (c *checker) joinLaterCopies(ctx context.Context) error {
-	current, history := c.GetTopology(), c.Host.GetHistory()
-	ctx, cancel := context.WithTimeout(ctx, system.CallTimeout)
-	defer cancel()
-	request := checkRequest{KnownVersion: current.Version, LastCommitted: c.Host.ListLastCommitted()}
+	nodes := c.start.selectByAnswer(mergeNodes(c.start.peers, c.start.voters), answerIntact, answerUnchecked, answerBehind, answerRolledBack)
+	responses := c.askCopies(ctx, nodes)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err := c.claims.updateClaims(func(claims *storedClaims) bool {
+		// The rest of the gap shows a silent peer that returns with its current disk that its writes were lost.
+		if c.start.isNewFork || len(c.start.selectByAnswer(c.start.peers, answerNone)) == 0 {
+			claims.CopiedSequence = c.start.history.GetRunStart() - 1
+		}
+		required := map[base.NodeID][]rollback.EntryID{}
+		maps.Copy(required, claims.RequiredEntries)
+		for index, response := range responses {
+			if response.IsOpen {
+				required[nodes[index]] = response.NearestCommitted
+			}
+			claims.CopiedSequence = max(claims.CopiedSequence, response.SeenSequence, response.RecordedSequence)
+		}
+		claims.RequiredEntries = required
+		if c.start.isNewFork || c.start.peersStoreClaims {
+			claims.SeenWhenCopied = c.Host.ListSeenSequences()
+			c.copiedSequences.Store(new(claims.SeenWhenCopied))
+		}
+		return true
+	})
+	c.Host.AbandonSequences(c.claims.getClaims().CopiedSequence)
+	return err
+}
+
+// askCopies returns the last committed entries of each of nodes. The response of a node that is silent for
+// jointStartTimeout is zero. That node then stops if its entries are replaced.
+func (c *checker) askCopies(ctx context.Context, nodes []base.NodeID) []checkResponse {
+	request := checkRequest{KnownVersion: c.GetTopology().Version, LastCommitted: c.Host.ListLastCommitted()}
 	for index := range request.LastCommitted {
 		request.LastCommitted[index].Index = math.MaxUint64
 	}
-	// A failed call leaves its response zero. That peer then stops if its entries are replaced.
-	nodes := filterNodes(mergeNodes(c.start.peers, c.start.voters), c.start.hasAnswered)
+	ctx, cancel := context.WithTimeout(ctx, jointStartTimeout)
+	defer cancel()
 	responses, _ := callNodes(nodes, func(node base.NodeID) (checkResponse, error) {
-		return checkMethod.Call(ctx, c.Transport, node, request)
+		for {
+			callContext, cancelCall := context.WithTimeout(ctx, system.CallTimeout)
+			response, err := checkMethod.Call(callContext, c.Transport, node, request)
+			cancelCall()
+			if response.IsOpen || syncutil.Sleep(ctx, roundInterval) != nil {
+				return response, err
+			}
+		}
 	})
-	// The rest of the gap shows a silent peer that returns with its current disk that its writes were lost.
-	var copiedSequence uint64
-	if c.start.isNewFork || len(c.start.selectByAnswer(c.start.peers, answerNone)) == 0 {
-		copiedSequence = history.GetRunStart() - 1
+	return responses
+}
+
+// requireEntries passes the stored entries of later copies to the Host, and deletes those that no replica lacks, and
+// those of abandonedNodes. It returns the nodes that have the rest.
+func (c *checker) requireEntries(abandonedNodes []base.NodeID) (holders []base.NodeID, err error) {
+	required := maps.Clone(c.claims.getClaims().RequiredEntries)
+	maps.DeleteFunc(required, func(node base.NodeID, _ []rollback.EntryID) bool { return slices.Contains(abandonedNodes, node) })
+	lacking := c.Host.RequireEntries(slices.Concat(slices.Collect(maps.Values(required))...))
+	for node, entries := range required {
+		required[node] = slices.DeleteFunc(slices.Clone(entries), func(entry rollback.EntryID) bool { return !slices.Contains(lacking, entry.Group) })
 	}
-	entries := make([][]rollback.EntryID, len(nodes))
-	for index, response := range responses {
-		entries[index], copiedSequence = response.NearestCommitted, max(copiedSequence, response.SeenSequence, response.RecordedSequence)
-	}
-	if c.Host.RequireEntries(slices.Concat(entries...)) {
-		c.Routines.Go(func() { c.watchLaterCopies(nodes, entries) })
-	}
-	c.Host.AbandonSequences(copiedSequence)
-	if current.ClusterVersion.Supports(base.FeatureStartClaims) {
-		c.copiedSequences.Store(new(c.Host.ListSeenSequences()))
-	}
-	return c.claims.updateClaims(func(claims *storedClaims) bool {
-		claims.CopiedSequence = copiedSequence
-		return true
+	maps.DeleteFunc(required, func(_ base.NodeID, entries []rollback.EntryID) bool { return len(entries) == 0 })
+	return slices.Sorted(maps.Keys(required)), c.claims.updateClaims(func(claims *storedClaims) bool {
+		isChanged := !maps.EqualFunc(claims.RequiredEntries, required, slices.Equal)
+		claims.RequiredEntries = required
+		return isChanged
 	})
 }
 
-// watchLaterCopies gives up the entries of each of nodes that stays silent for jointStartTimeout, so that its groups
-// can elect a leader without it.
-func (c *checker) watchLaterCopies(nodes []base.NodeID, entries [][]rollback.EntryID) {
-	answerTimes := slices.Repeat([]time.Time{time.Now()}, len(nodes))
-	for syncutil.Sleep(c.Context, system.RetryInterval) == nil && c.Host.RequireEntries(slices.Concat(entries...)) {
+// watchLaterCopies returns once the local replicas have the entries of holders. An acceptance gives up those of the
+// holders that are silent, so that their groups can elect a leader without them.
+func (c *checker) watchLaterCopies(holders []base.NodeID) {
+	for len(holders) > 0 && syncutil.Sleep(c.Context, system.RetryInterval) == nil {
+		isAccepted := hasAcceptance(c.Config.Directory)
 		ctx, cancel := context.WithTimeout(c.Context, system.CallTimeout)
-		_, errs := callNodes(nodes, func(node base.NodeID) (uint64, error) { return processMethod.Call(ctx, c.Transport, node, struct{}{}) })
+		_, errs := callNodes(holders, func(node base.NodeID) (uint64, error) { return processMethod.Call(ctx, c.Transport, node, struct{}{}) })
 		cancel()
-		for index, err := range errs {
-			if err == nil {
-				answerTimes[index] = time.Now()
-			} else if time.Since(answerTimes[index]) > jointStartTimeout {
-				entries[index] = nil
-			}
+		silentNodes := filterNodes(holders, func(node base.NodeID) bool { return errs[slices.Index(holders, node)] != nil })
+		if !isAccepted && len(silentNodes) > 0 {
+			c.logWait(wait{reasonLaterCopy, silentNodes})
+			silentNodes = nil
+		}
+		var err error
+		if holders, err = c.requireEntries(silentNodes); err != nil {
+			c.Logger.Warn("cannot store the entries that later copies have", "error", err)
+		} else if isAccepted {
+			discardAcceptance(c.Config.Directory)
 		}
 	}
 }

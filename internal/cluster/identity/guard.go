@@ -104,9 +104,14 @@ func (g *Guard) CheckDisk(ctx context.Context) error {
 	if err := g.checker.runRounds(ctx, !isNewNode || term != 0 || g.isCopy); err != nil {
 		return g.restrictRebuild(err)
 	}
+	holders, err := g.checker.requireEntries(nil)
+	if err != nil {
+		return err
+	}
 	g.IsChecking.Store(false)
 	g.Routines.Go(g.checker.recorder.recordProgress)
 	g.Routines.Go(func() {
+		g.checker.watchLaterCopies(holders)
 		// An acceptance during the node's run must not apply to a later start.
 		for syncutil.Sleep(g.Context, system.RetryInterval) == nil {
 			discardAcceptance(g.Config.Directory)

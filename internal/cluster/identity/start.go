@@ -1,8 +1,11 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -87,6 +90,8 @@ type start struct {
 	hasFinalState bool
 	// seenWhileBehind holds the SeenSequence of each witness that has been behind.
 	seenWhileBehind map[base.NodeID]uint64
+	// deferredObjections holds those of the witnesses that may still find their own disks behind the records.
+	deferredObjections map[base.NodeID]error
 	// hasLaterCopy is set once a witness whose disk is a copy too has seen a later state of the node.
 	hasLaterCopy bool
 	// remainingDelay is the part of moveDelay that no quorum has covered. lastQuorumTime is on the scale of elapsed.
@@ -106,7 +111,7 @@ type start struct {
 
 func newStart(found disk) *start {
 	return &start{
-		disk: found, remainingDelay: moveDelay, seenWhileBehind: map[base.NodeID]uint64{},
+		disk: found, remainingDelay: moveDelay, seenWhileBehind: map[base.NodeID]uint64{}, deferredObjections: map[base.NodeID]error{},
 		answers: map[base.NodeID]answer{}, isRecordRead: map[base.NodeID]bool{}, hasAccepted: map[base.NodeID]bool{},
 	}
 }
@@ -139,6 +144,13 @@ func (s *start) handleResponse(node base.NodeID, response checkResponse) error {
 	// Of the copies of a running cluster, each but the last is outdated, so their rebuild would leave no majority.
 	if objection != nil && (response.IsBehind || response.IsDeclaredCopy) {
 		objection, s.isBehind, s.hasLaterCopy = nil, !s.isNewFork, true
+	}
+	if !response.IsOpen {
+		objection = cmp.Or(objection, s.deferredObjections[node])
+	}
+	delete(s.deferredObjections, node)
+	if mayBeBehind := response.IsReadingRecord || response.getAnswer() == answerNone; objection != nil && mayBeBehind && s.elapsed < jointStartTimeout {
+		s.deferredObjections[node], objection = objection, nil
 	}
 	switch given := response.getAnswer(); {
 	case response.IsDeclaredCopy && s.isBehind:
@@ -203,13 +215,15 @@ func (s *start) handleRepositoryClaim(err error) {
 }
 
 func (s *start) decide() action {
-	if s.acceptanceNumber != 0 {
+	if s.acceptanceNumber != 0 && len(s.deferredObjections) == 0 {
 		return s.decideWithoutQuorum(s.acceptanceNumber)
 	}
 	if nodes := s.listDueRecords(); len(nodes) > 0 {
 		return readRecords{nodes}
 	}
 	switch missing := s.findMissingWitnesses(); {
+	case len(s.deferredObjections) > 0:
+		return wait{reasonUncheckedWitness, slices.Sorted(maps.Keys(s.deferredObjections))}
 	case missing.reason != "":
 		return missing
 	case s.isBehind:

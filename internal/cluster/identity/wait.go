@@ -12,18 +12,20 @@ import (
 type waitReason string
 
 const (
-	reasonOtherProcess    waitReason = "another process answers at this server's advertised peer address"
-	reasonUnreachable     waitReason = "this server cannot be reached at its advertised peer address"
-	reasonNoContact       waitReason = "no node that saw this one stop has answered"
-	reasonCopy            waitReason = "the data directory is a copy, or the owner or mode of its files was changed"
-	reasonBehind          waitReason = "the repository shows that the disk was rolled back"
-	reasonJointRollback   waitReason = "the repository shows that the disks of this node and of its peers were rolled back together"
-	reasonVotersBehind    waitReason = "the repository shows that the disks of the system group were rolled back"
-	reasonUnreadRecords   waitReason = "the repository has not answered yet"
-	reasonNoRepository    waitReason = "a peer is silent and the repository is unavailable"
-	reasonUnacceptedClaim waitReason = "no peer has stored this start"
-	reasonObservation     waitReason = "a peer is silent"
-	reasonMove            waitReason = "the node has a new peer address"
+	reasonOtherProcess     waitReason = "another process answers at this server's advertised peer address"
+	reasonUnreachable      waitReason = "this server cannot be reached at its advertised peer address"
+	reasonNoContact        waitReason = "no node that saw this one stop has answered"
+	reasonCopy             waitReason = "the data directory is a copy, or the owner or mode of its files was changed"
+	reasonBehind           waitReason = "the repository shows that the disk was rolled back"
+	reasonJointRollback    waitReason = "the repository shows that the disks of this node and of its peers were rolled back together"
+	reasonVotersBehind     waitReason = "the repository shows that the disks of the system group were rolled back"
+	reasonUnreadRecords    waitReason = "the repository has not answered yet"
+	reasonNoRepository     waitReason = "a peer is silent and the repository is unavailable"
+	reasonUnacceptedClaim  waitReason = "no peer has stored this start"
+	reasonObservation      waitReason = "a peer is silent"
+	reasonLaterCopy        waitReason = "a later copy of a shard has writes that this disk lacks"
+	reasonUncheckedWitness waitReason = "a starting peer has seen a later state of this disk"
+	reasonMove             waitReason = "the node has a new peer address"
 )
 
 // wait is the action that ends a round. nodes are those whose answers would end the wait, and may be empty.
@@ -40,6 +42,11 @@ func (w wait) describe() string {
 		awaited = "until that address leads to it; correct --advertise-host or the DNS record"
 	case w.reason == reasonMove:
 		awaited = fmt.Sprintf("until its witnesses have not heard from the former one for %v", moveDelay)
+	case w.reason == reasonLaterCopy:
+		awaited = fmt.Sprintf("for nodes %v before it leads that shard; start them, or, only if they are lost, "+
+			"run `stillpoint node accept-disk` on this node, which gives up those writes", w.nodes)
+	case w.reason == reasonUncheckedWitness:
+		awaited = fmt.Sprintf("until nodes %v have compared their own disks with the repository, or for %v", w.nodes, jointStartTimeout)
 	case w.reason == reasonObservation:
 		awaited = fmt.Sprintf("for nodes %v, or until the repository has shown no running coordinator for %v", w.nodes, witness.ObservationDuration)
 	case w.reason == reasonVotersBehind:

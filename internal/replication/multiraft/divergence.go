@@ -139,7 +139,8 @@ func (r *replica) getCommittedIndex() uint64 {
 // lacksRequiredEntry reports whether a term of this replica could replace an entry that a peer has committed.
 func (r *replica) lacksRequiredEntry() bool {
 	required := r.requiredEntry
-	if required.Index <= r.hardState.Commit {
+	// A sole voter stems from RecoverReplica, which gives up the entries of all peers.
+	if required.Index <= r.hardState.Commit || len(r.membership.voters) == 1 {
 		return false
 	}
 	return required.Index > r.log.getLastIndex() || r.getTermBound(required.Index) != required.Term

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
@@ -64,12 +63,13 @@ func (h *Host) AbandonSequences(last uint64) {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	h.core.sequences.Abandon(last)
+	h.core.writeGaps()
 }
 
 // RequireEntries keeps each replica from campaigning while it lacks one of entries, which peers have committed.
 // Among disks that were copied at different instants, a majority's votes no longer prove that a log has them.
-// It replaces the entries of its last call, and reports whether any is lacking.
-func (h *Host) RequireEntries(entries []EntryID) (isLacking bool) {
+// It replaces the entries of its last call, and returns the groups that lack one.
+func (h *Host) RequireEntries(entries []EntryID) (lacking []base.GroupID) {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	for _, r := range h.core.ordered {
@@ -80,7 +80,12 @@ func (h *Host) RequireEntries(entries []EntryID) (isLacking bool) {
 			r.requiredEntry = entry
 		}
 	}
-	return slices.ContainsFunc(h.core.ordered, (*replica).lacksRequiredEntry)
+	for _, r := range h.core.ordered {
+		if r.lacksRequiredEntry() {
+			lacking = append(lacking, r.group)
+		}
+	}
+	return lacking
 }
 
 // ListLastCommitted returns the last committed entry of each local replica.

@@ -169,9 +169,13 @@ func (w *logWriter) writeSeenSequence(node base.NodeID) {
 	w.next.payload = base.AppendUvarints(w.beginRecord(recordSeenSequence), uint64(node), w.core.seenSequences[node])
 }
 
+func (w *logWriter) writeGaps() {
+	w.next.payload = w.sequences.AppendGaps(w.beginRecord(recordSequenceGaps))
+}
+
 // writeCheckpoint logs everything but the entries, so that no earlier segment is needed for it.
 func (w *logWriter) writeCheckpoint() {
-	w.next.payload = w.sequences.AppendGaps(w.beginRecord(recordSequenceGaps))
+	w.writeGaps()
 	if w.contacts.IsRecorded {
 		w.writeContacts()
 	}

@@ -30,7 +30,7 @@ type History struct {
 	Durable uint64
 	next    uint64
 	gaps    []gap
-	// abandoned is the argument of Abandon.
+	// abandoned is the highest argument of Abandon.
 	abandoned uint64
 }
 
@@ -52,9 +52,9 @@ func (h *History) GetRunStart() uint64 { return h.gaps[len(h.gaps)-1].before }
 
 // Abandon makes Check accept the sequences up to last, which the disk has lost on purpose. It must precede the first TakeNext.
 func (h *History) Abandon(last uint64) {
-	if last > h.Durable {
-		h.abandoned, h.next = last, max(h.next, last+1)
-		h.gaps = append(slices.Clone(h.gaps[:len(h.gaps)-1]), gap{last, h.next})
+	if h.abandoned = max(h.abandoned, last); h.abandoned > h.Durable {
+		h.next = max(h.next, h.abandoned+1)
+		h.gaps = append(slices.Clone(h.gaps[:len(h.gaps)-1]), gap{h.abandoned, h.next})
 	}
 }
 
@@ -82,7 +82,7 @@ func (h *History) ReadGaps(decoder *base.Decoder) {
 }
 
 func (h *History) findGap(sequence uint64) int {
-	return slices.IndexFunc(h.gaps, func(g gap) bool { return g.after < sequence && sequence < g.before })
+	return slices.IndexFunc(h.gaps, func(g gap) bool { return max(g.after, h.abandoned) < sequence && sequence < g.before })
 }
 
 // Check returns ErrOutdatedDisk unless this disk wrote the frame whose sequence a peer has seen.

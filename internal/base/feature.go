@@ -62,6 +62,9 @@ const (
 
 	// FeatureLoggedTermEnds is the record of the Raft log that has the last index of each compacted term.
 	FeatureLoggedTermEnds Feature = 5
+
+	// FeatureCallerChecks is the refusal, in every handshake, of a caller that belongs to a copy of the cluster.
+	FeatureCallerChecks Feature = 5
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/reconcile"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 // ResolveAddress calls [identity.Guard.ResolveAddress].
@@ -18,6 +19,14 @@ func (m *Member) ResolveAddress(id base.NodeID) string { return m.guard.ResolveA
 // CheckPeer calls [identity.Guard.CheckPeer].
 func (m *Member) CheckPeer(node base.NodeID, certificate *x509.Certificate) error {
 	return m.guard.CheckPeer(node, certificate)
+}
+
+// GetCredentials calls [identity.Guard.GetCredentials].
+func (m *Member) GetCredentials() transport.Credentials { return m.guard.GetCredentials() }
+
+// CheckCaller calls [identity.Guard.CheckCaller].
+func (m *Member) CheckCaller(caller transport.Caller) (base.NodeID, error) {
+	return m.guard.CheckCaller(caller)
 }
 
 // RecordDivergence calls [identity.Guard.RecordDivergence].

@@ -62,6 +62,7 @@ func newMember(node *system.Node) *Member {
 	node.ChooseRelay = m.prober.FindRelay
 	m.guard = identity.NewGuard(node)
 	m.joiner = membership.NewJoiner(node, m.prober)
+	m.joiner.VerifyAddress = m.guard.VerifyAddress
 	m.lease = lease.NewHolder(node, m.prober)
 	m.reporter = health.NewReporter(m.prober, m.joiner.RegisterAgain, m.lease.RenewIfExpired)
 	m.gossiper = &system.Gossiper{Node: node, ReportSuspect: m.prober.ReportSuspect, CheckRefusal: m.guard.CheckRefusal}

@@ -3,6 +3,7 @@ package identity
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -132,11 +133,13 @@ func (b *addressBook) listPossibleAddresses(id base.NodeID) []string {
 	return b.Config.JoinAddresses
 }
 
-func (b *addressBook) handleAnnouncement(_ context.Context, from base.NodeID, received announcements) (announcements, error) {
+func (b *addressBook) handleAnnouncement(ctx context.Context, from base.NodeID, received announcements) (announcements, error) {
 	current := b.GetTopology()
 	switch {
 	case from == 0 || current == nil:
 		return nil, system.ErrCallerNotMember
+	case received[from] != b.resolveAddress(from) && !b.isOwnClusterAt(ctx, received[from]):
+		return nil, fmt.Errorf("no node of this cluster answers at %q, the address of node %d", received[from], from)
 	case slices.Contains(current.RemovedNodes, from):
 		return nil, newRemovalError(current, from)
 	}
@@ -158,7 +161,7 @@ func (b *addressBook) verifyAddress(id base.NodeID, address string) {
 	if node == nil || address == known || address == "" {
 		return
 	}
-	isVerified := b.isNodeAt(node, address) && (known == "" || !b.isNodeAt(node, known))
+	isVerified := b.isNodeAt(node, address) && (known == "" || !b.isNodeAt(node, known)) && b.isOwnClusterAt(b.Context, address)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isVerified || b.announced[id] == "" {
@@ -179,7 +182,7 @@ func (b *addressBook) watchListedAddress(node *topology.Node) {
 		if listed := b.GetTopology().GetNode(node.ID); listed == nil || listed.PeerAddress != node.PeerAddress {
 			return
 		}
-		if b.isNodeAt(node, node.PeerAddress) {
+		if b.isNodeAt(node, node.PeerAddress) && b.isOwnClusterAt(b.Context, node.PeerAddress) {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			delete(b.overrides, node.ID)
@@ -225,10 +228,13 @@ func (b *addressBook) announceAddress() {
 }
 
 func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) {
+	if !b.isListed(address) && !b.isOwnClusterAt(b.Context, address) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(b.Context, system.CallTimeout)
 	defer cancel()
 	received, err := addressMethod.CallAddress(ctx, b.Transport, address, announcements{b.GetID(): b.Config.Endpoint.PeerAddress})
-	if errors.Is(err, newExclusionError(b.GetID())) {
+	if errors.Is(err, newExclusionError(b.GetID())) && b.isOwnClusterAt(b.Context, address) {
 		b.refusal.Store(&err)
 	}
 	var verifications sync.WaitGroup
@@ -246,5 +252,7 @@ func (b *addressBook) refreshTopology(attempt int) {
 	defer cancel()
 	seeds := b.Config.ListSeeds()
 	servers := b.Transport.ExpandAddress(ctx, seeds[attempt%len(seeds)])
-	_ = b.PollAddress(ctx, servers[attempt/len(seeds)%len(servers)]) // A later round repeats it.
+	if address := servers[attempt/len(seeds)%len(servers)]; b.isOwnClusterAt(ctx, address) {
+		_ = b.PollAddress(ctx, address) // A later round repeats it.
+	}
 }

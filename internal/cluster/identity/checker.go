@@ -45,6 +45,7 @@ type checker struct {
 	ownAnswer atomic.Uint32
 	// copiedSequences holds what the log had seen of other nodes when it became a declared copy.
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
+	laterNodes      laterNodeTable
 	// waitErr describes the current wait.
 	waitErr atomic.Pointer[error]
 	// warnings limits the log messages of each reason.
@@ -154,6 +155,9 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 				return next, nil
 			}
 		case admit:
+			if nodes := c.stopLaterNodes(); len(nodes) > 0 {
+				return wait{reasonLaterNodes, nodes}, nil
+			}
 			return wait{}, c.admitProcess(ctx)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -182,7 +186,7 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	}
 	c.waitErr.Store(&waitErr)
 	// The report of a clone would replace that of its original.
-	if !c.start.isMoved {
+	if !c.start.isMoved && pending.reason != reasonLaterNodes {
 		c.SetAwaitedNodes(pending.nodes, repositoryError)
 	}
 	if repositoryError == "" {
@@ -244,6 +248,9 @@ func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []
 			c.start.handleRepositoryError(errs[index])
 		} else {
 			c.start.handleRecord(node, records[index])
+			for seen := range records[index].SeenSequences {
+				c.laterNodes.recordCall(c.GetTopology(), seen) // It gets the time to show whether it runs.
+			}
 		}
 	}
 	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))

@@ -66,6 +66,9 @@ func (g *Guard) LoadState() (err error) {
 
 // Listen serves this package's calls, and starts the work that precedes CheckDisk.
 func (g *Guard) Listen() {
+	if current := g.GetTopology(); current != nil {
+		g.Transport.SetClusterVersion(current.ClusterVersion) // isOwnClusterAt relies on it.
+	}
 	g.addresses.listen()
 	checkMethod.Handle(g.Transport, g.checker.handleCheck)
 	claimMethod.Handle(g.Transport, g.checker.handleClaim)
@@ -177,6 +180,9 @@ func (g *Guard) CheckNotWaiting() error {
 
 // ResolveAddress returns the peer address of id, or "" if it is unknown.
 func (g *Guard) ResolveAddress(id base.NodeID) string { return g.addresses.resolveAddress(id) }
+
+// VerifyAddress makes address that of the member id, if that has moved there.
+func (g *Guard) VerifyAddress(id base.NodeID, address string) { g.addresses.verifyAddress(id, address) }
 
 // RecordDivergence makes every later start fail, so that the state is neither used nor erased. cause
 // wraps rollback.ErrDiverged. It returns the error for the operator.

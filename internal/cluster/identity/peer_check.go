@@ -7,6 +7,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // CheckPeer returns an error if the cluster has excluded node, or certificate, for good. node is 0 for a
@@ -17,8 +18,9 @@ func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error
 		return nil
 	}
 	isRevoked := slices.Contains(current.RevokedCertificates, system.ComputeCertificateID(certificate))
+	g.checker.laterNodes.recordCall(current, node)
 	switch {
-	case slices.Contains(current.LostNodes, node):
+	case slices.Contains(current.LostNodes, node), g.checker.laterNodes.isExcluded(current, node):
 		return fmt.Errorf("%w: %w", newExclusionError(node), system.ErrLost)
 	case isRevoked && slices.Contains(current.RemovedNodes, node):
 		return newRemovalError(current, node)
@@ -37,6 +39,7 @@ func newExclusionError(node base.NodeID) error {
 func (g *Guard) enforceExclusions() {
 	var exclusionCount int
 	var savedCommonVersion base.ClusterVersion
+	var savedLastNodeID base.NodeID
 	for g.Context.Err() == nil {
 		changed, current := g.Changes(), g.GetTopology()
 		if current != nil {
@@ -44,6 +47,11 @@ func (g *Guard) enforceExclusions() {
 			// A clone whose cached topology lists a node of release 0.2.1 would write the records of its original.
 			if common := system.FindCommonVersion(current); common != savedCommonVersion && g.SaveTopology() == nil {
 				savedCommonVersion = common
+			}
+			// After a rollback, the caches of the voters decide which nodes have joined later.
+			isVoter := current.GetShard(topology.SystemShard).FindReplica(g.GetID()) != 0
+			if isVoter && current.LastNodeID != savedLastNodeID && g.SaveTopology() == nil {
+				savedLastNodeID = current.LastNodeID
 			}
 			if count := len(current.LostNodes) + len(current.RevokedCertificates); count != exclusionCount {
 				exclusionCount = count

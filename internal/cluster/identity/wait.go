@@ -25,6 +25,7 @@ const (
 	reasonObservation      waitReason = "a peer is silent"
 	reasonLaterCopy        waitReason = "a later copy of a shard has writes that this disk lacks"
 	reasonUncheckedWitness waitReason = "a starting peer has seen a later state of this disk"
+	reasonLaterNodes       waitReason = "nodes that joined after the state of this disk may still serve"
 	reasonMove             waitReason = "the node has a new peer address"
 )
 
@@ -47,6 +48,8 @@ func (w wait) describe() string {
 			"run `stillpoint node accept-disk` on this node, which gives up those writes", w.nodes)
 	case w.reason == reasonUncheckedWitness:
 		awaited = fmt.Sprintf("until nodes %v have compared their own disks with the repository, or for %v", w.nodes, jointStartTimeout)
+	case w.reason == reasonLaterNodes:
+		awaited = fmt.Sprintf("until nodes %v have stopped; stop them if this lasts", w.nodes)
 	case w.reason == reasonObservation:
 		awaited = fmt.Sprintf("for nodes %v, or until the repository has shown no running coordinator for %v", w.nodes, witness.ObservationDuration)
 	case w.reason == reasonVotersBehind:

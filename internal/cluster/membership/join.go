@@ -57,6 +57,9 @@ type Description struct {
 // Joiner makes a server a member of a cluster, and admits other servers.
 type Joiner struct {
 	*system.Node
+	// VerifyAddress, unless nil, receives the peer address of each member that invites this one.
+	VerifyAddress func(id base.NodeID, address string)
+
 	prober *health.Prober
 	// unlistedInviter holds the result of the last recordInviter that had one.
 	unlistedInviter atomic.Pointer[unlistedInviter]
@@ -273,4 +276,11 @@ func FetchTopology(ctx context.Context, node *system.Node, address string) (*top
 	request := newRegistration(node)
 	request.IsMember = true
 	return requestJoin(ctx, node.Transport, address, request)
+}
+
+// FetchPeerTopology is FetchTopology for a node that has joined, whose handshake already compares the cluster ids.
+func FetchPeerTopology(ctx context.Context, node *system.Node, address string) (*topology.Topology, error) {
+	ctx, cancel := context.WithTimeout(ctx, system.CallTimeout)
+	defer cancel()
+	return requestJoin(ctx, node.Transport, address, registration{Endpoint: node.Config.Endpoint, IsMember: true})
 }

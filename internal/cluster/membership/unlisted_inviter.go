@@ -26,6 +26,9 @@ func (i *unlistedInviter) isUnlistedIn(current *topology.Topology) bool {
 func (j *Joiner) recordInviter(node base.NodeID, address string) {
 	if inviter := (&unlistedInviter{node, address, time.Now()}); address != "" && inviter.isUnlistedIn(j.GetTopology()) {
 		j.unlistedInviter.Store(inviter)
+		if j.VerifyAddress != nil {
+			go j.VerifyAddress(node, address)
+		}
 	}
 }
 

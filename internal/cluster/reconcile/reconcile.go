@@ -268,7 +268,7 @@ func (r *Reconciler) installRecoveredState(group base.GroupID, shard *topology.S
 	return r.Host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm)
 }
 
-// mayHaveLastCopy reports whether a recovery or a restore may have replaced groups of state, whose node has
+// mayHaveLastCopy reports whether a recovery, a restore or a rollback may have replaced groups of state, whose node has
 // left the topology, without their last writes.
 func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState) bool {
 	data, readErr := state.ReadTopology()
@@ -276,7 +276,10 @@ func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState)
 	if readErr != nil || err != nil || cached.FindToken(state.Identity.Token) == nil {
 		return len(current.LostNodes) > 0 || current.Generation.IsRestored()
 	}
-	return slices.Contains(current.LostNodes, cached.FindToken(state.Identity.Token).ID) || cached.Generation != current.Generation ||
+	id := cached.FindToken(state.Identity.Token).ID
+	// A cluster that was rolled back to before the node joined has not assigned its id, or has given it to another node.
+	wasForgotten := id > current.LastNodeID || current.GetNode(id) != nil
+	return wasForgotten || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
 		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
 }
 
@@ -292,7 +295,7 @@ func (r *Reconciler) eraseQuarantine(current *topology.Topology, states []datadi
 			return false
 		}
 		if mayHaveLastCopy(current, state) {
-			r.Logger.Warn("keeping quarantined state, which may have writes that a recovery or a restore has dropped; delete it when they are not needed", "path", state.Path)
+			r.Logger.Warn("keeping quarantined state, which may have writes that a recovery, a restore or a rollback has dropped; delete it when they are not needed", "path", state.Path)
 			return true
 		}
 		r.Routines.Go(func() {

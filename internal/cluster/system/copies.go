@@ -1,6 +1,9 @@
 package system
 
-import "github.com/lirawell/stillpoint/internal/network/topology"
+import (
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
 
 // copyVersionGap exceeds the number of topology changes between the copies of two disks.
 const copyVersionGap = 1 << 16
@@ -9,7 +12,8 @@ const copyVersionGap = 1 << 16
 // replaces that of a disk which was copied later than those of the system group.
 func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *topology.Topology {
 	editor := current.Edit()
-	editor.SkipVersions(copyVersionGap)
+	// The clock makes it exceed the versions that followed an earlier start from the same copies.
+	editor.SkipVersions(max(current.Version, uint64(max(fault.Now().UnixMilli(), 0))) - current.Version + copyVersionGap)
 	if isFork {
 		editor.SetDocument(formerRepositoriesKey, nil)
 		// Each node registers with its own addresses.

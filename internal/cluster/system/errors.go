@@ -10,8 +10,9 @@ import (
 var (
 	// ErrRemoved means that an operator removed this node from the cluster.
 	ErrRemoved = base.NewError("removed", "this node was removed from the cluster")
-	// ErrLost means that `shard recover` has re-formed groups of the node without it.
-	ErrLost = base.NewError("lost", "`shard recover` has excluded the node for good; its data directory may hold writes that the cluster lacks, so read it with `stillpoint node dump` before deleting it")
+	// ErrLost means that `shard recover` has re-formed groups of the node without it, or that the cluster was rolled back
+	// to before the node joined.
+	ErrLost = base.NewError("lost", "`shard recover` or a rollback of the cluster has excluded the node for good; its data directory may hold writes that the cluster lacks, so read it with `stillpoint node dump` before deleting it")
 	// ErrRevoked means that a certificate belongs to a node that an operator removed.
 	ErrRevoked = errors.New("`node remove` has revoked the certificate; issue one with a new key")
 	// ErrNotMember means that the cluster dropped this data directory's node while it was absent.

@@ -51,12 +51,13 @@ func (r versionRange) checkPeer(decoder *base.Decoder) {
 }
 
 type handshakeRequest struct {
-	purpose   purpose
-	lane      Lane
-	clusterID string
-	from      base.NodeID
-	to        base.NodeID // 0 accepts any node
-	method    string
+	purpose     purpose
+	lane        Lane
+	clusterID   string
+	from        base.NodeID
+	to          base.NodeID // 0 accepts any node
+	method      string
+	credentials Credentials
 }
 
 type handshakeStatus uint8
@@ -74,10 +75,10 @@ var errOtherNode = errors.New("the address does not belong to the expected node"
 func (r handshakeRequest) encode(versions versionRange) []byte {
 	body := base.AppendBytes(append(versions.encode(), byte(r.purpose), byte(r.lane)), []byte(r.clusterID))
 	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
-	return base.AppendBytes(body, []byte(r.method))
+	return r.credentials.appendTo(base.AppendBytes(body, []byte(r.method)))
 }
 
-// decodeHandshakeRequest ignores what follows the method, where release 0.2.1 has optional fields.
+// decodeHandshakeRequest ignores what follows the credentials.
 func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeRequest, error) {
 	decoder := base.NewDecoder(body)
 	versions.checkPeer(&decoder)
@@ -89,6 +90,7 @@ func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeReques
 		to:        base.NodeID(decoder.ReadUvarint()),
 		method:    string(decoder.ReadBytes()),
 	}
+	request.credentials = readCredentials(&decoder)
 	if request.purpose > purposeProbe {
 		decoder.FailUnknown("handshake purpose", uint64(request.purpose))
 	}
@@ -146,9 +148,6 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	}
 	self, status := t.identity.Load(), statusAccepted
 	isSameCluster := request.clusterID == self.clusterID
-	if isSameCluster {
-		connection.peer = request.from
-	}
 	_, hasStreamHandler := t.streamHandlers.Load(request.method)
 	switch {
 	case !isSameCluster && request.clusterID != "" && self.clusterID != "":
@@ -158,8 +157,15 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	case request.purpose == purposeStream && !hasStreamHandler:
 		status = statusUnknownMethod
 	default:
-		err = t.admitConnection(connection)
-		if err != nil {
+		if isSameCluster {
+			connection.peer, err = t.checkCaller(request)
+		}
+		if err == nil {
+			err = t.admitConnection(connection)
+		}
+		if errors.Is(err, ErrOtherCluster) {
+			status = statusOtherCluster
+		} else if err != nil {
 			status = statusRefused
 		}
 	}
@@ -202,6 +208,9 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte)
 func (t *Transport) dialAddress(ctx context.Context, address string, request handshakeRequest) (*connection, error) {
 	self := t.identity.Load()
 	request.clusterID, request.from = self.clusterID, self.node
+	if t.options.GetCredentials != nil {
+		request.credentials = t.options.GetCredentials()
+	}
 	if t.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)
 	}

@@ -65,6 +65,11 @@ type Options struct {
 	// CheckPeer, unless nil, is called by both ends of each handshake and by RecheckPeers. An error
 	// refuses the peer. node is 0 for a peer without an id, and certificate is nil without TLS.
 	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
+	// GetCredentials, unless nil, is called before each dial.
+	GetCredentials func() Credentials
+	// CheckCaller, unless nil, precedes CheckPeer at the accepting end. It returns caller.Node, or 0 to treat the caller
+	// as a server without an id. An error refuses the caller.
+	CheckCaller func(caller Caller) (base.NodeID, error)
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
 	IdleTimeout time.Duration
 	// maxHandshakeCount lets a test replace computeHandshakeLimit.

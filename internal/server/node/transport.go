@@ -7,6 +7,7 @@ func (n *Node) servePeers() {
 	n.Transport = transport.New(n.peerListener, transport.Options{
 		Dial: n.Environment.Dial, LookupHost: n.Environment.LookupHost,
 		Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates, CheckPeer: n.Member.CheckPeer,
+		GetCredentials: n.Member.GetCredentials, CheckCaller: n.Member.CheckCaller,
 	})
 	n.OnStop(func() { _ = n.Transport.Close() })
 	n.Member.Listen(n.Transport)

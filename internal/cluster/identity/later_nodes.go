@@ -1,0 +1,66 @@
+package identity
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// laterNodeTimeout is the silence after which a later node counts as stopped. A running one dials its peers more often.
+const laterNodeTimeout = 2 * listingTimeout
+
+// laterNodeTable has the nodes that joined the cluster after the state of this disk. They can be the majority of a
+// shard, so they must stop before a rolled-back disk serves. It is safe for concurrent use.
+type laterNodeTable struct {
+	// excludingVersion is the topology version in which later nodes are refused as lost, or 0.
+	excludingVersion atomic.Uint64
+
+	mutex     sync.Mutex
+	callTimes map[base.NodeID]time.Time
+}
+
+// recordCall ignores a node whose id current has assigned.
+func (t *laterNodeTable) recordCall(current *topology.Topology, node base.NodeID) {
+	if node <= current.LastNodeID {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.callTimes == nil {
+		t.callTimes = map[base.NodeID]time.Time{}
+	}
+	t.callTimes[node] = time.Now()
+}
+
+func (t *laterNodeTable) listRunningNodes(current *topology.Topology) []base.NodeID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.callTimes, func(node base.NodeID, callTime time.Time) bool {
+		return node <= current.LastNodeID || time.Since(callTime) >= laterNodeTimeout
+	})
+	return slices.Sorted(maps.Keys(t.callTimes))
+}
+
+// isExcluded is false after any change of the topology, because the accepted cluster then assigns the same ids again.
+func (t *laterNodeTable) isExcluded(current *topology.Topology, node base.NodeID) bool {
+	return node > current.LastNodeID && current.Version == t.excludingVersion.Load()
+}
+
+// stopLaterNodes precedes the admission of a disk, and returns the later nodes that still run. They are told to stop only
+// if a majority of the system group is rolled back, because they could otherwise belong to a cluster that continues.
+func (c *checker) stopLaterNodes() []base.NodeID {
+	if !c.start.isBehind {
+		return nil
+	}
+	current := c.GetTopology()
+	isMajorityBehind := len(c.start.selectByAnswer(c.start.voters, answerBehind, answerRolledBack)) >= c.start.voterQuorum
+	if isMajorityBehind && c.laterNodes.excludingVersion.Swap(current.Version) != current.Version {
+		c.Transport.RecheckPeers()
+	}
+	return c.laterNodes.listRunningNodes(current)
+}

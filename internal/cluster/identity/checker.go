@@ -69,8 +69,9 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	c.openTime, c.start = time.Now(), newStart(disk{
 		self: c.GetID(), history: history, contacts: c.Host.GetContacts(), isNewNode: c.Identity.ClusterID == "",
 		claim: stored.Own, isClaimPending: stored.IsPending, isClaimLost: isClaimLost, abandonedSequence: stored.AbandonedSequence,
-		isNewFork: c.Identity.ForkClusterID != "" && isCopy && stored.CopiedSequence == 0,
-		isCopy:    isCopy || isClaimLost, isBehind: stored.BehindSequence != 0 && stored.BehindSequence >= history.Durable,
+		isNewFork:  c.Identity.ForkClusterID != "" && isCopy && stored.CopiedSequence == 0,
+		wallMillis: uint64(max(fault.Now().UnixMilli(), 0)),
+		isCopy:     isCopy || isClaimLost, isBehind: stored.BehindSequence != 0 && stored.BehindSequence >= history.Durable,
 	})
 	if c.start.isNewFork {
 		c.copiedSequences.Store(new(c.Host.ListSeenSequences()))
@@ -81,10 +82,17 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	}
 	c.start.beginRound(c.describeCircumstances())
 	if c.start.mayHaveRecord() {
+		c.Witness.SetMayHaveLegacyOriginal(len(listLegacyVoters(c.GetTopology())) > 0)
 		// A later round repeats it if the start depends on it.
 		err = c.readRecords(ctx, c.recorder.getStore().WithTimeout(optionalRecordTimeout), c.start.listUnreadRecords(nil))
 	}
 	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
+	// Releases before 0.2.1 have written no record.
+	lacksRecord := c.start.isRecordRead[c.GetID()] && c.start.ownRecord.Start.Number == 0
+	if lacksRecord || c.start.hasFinalState && !c.start.isBehind || stored.NeedsIncarnation {
+		c.Witness.SetMayHaveLegacyOriginal(false)
+	}
+	c.Routines.Go(c.watchLegacyVoters)
 	return err
 }
 
@@ -136,10 +144,6 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 			err = c.readRecords(ctx, c.recorder.getStore(), next.nodes)
 		case storeClaim:
 			claim := witness.Claim{Number: next.number, Token: rand.Text()}
-			if c.start.isNewFork {
-				// A discarded fork of the same id may have left records in the repository that this one is given.
-				claim.Number = max(claim.Number, uint64(max(fault.Now().UnixMilli(), 0)))
-			}
 			err = c.claims.storeOwnClaim(claim, !c.start.peersStoreClaims)
 			c.start.handleStoredClaim(claim)
 		case sendClaim:
@@ -218,6 +222,9 @@ func (c *checker) admitProcess(ctx context.Context) error {
 	}
 	if err := c.claims.markAsAdmitted(c.start.abandonedSequence, c.start.isBehind); err != nil {
 		return err
+	}
+	if c.start.isBehind {
+		c.Witness.SetMayHaveLegacyOriginal(false) // The node writes no record before its cluster holds the incarnation.
 	}
 	discardAcceptance(c.Config.Directory)
 	c.ownAnswer.Store(uint32(answerIntact))

@@ -222,7 +222,7 @@ func (r *recorder) recordProgress() {
 		hasNewAbsence := slices.ContainsFunc(absences, func(node base.NodeID) bool { return !slices.Contains(recordedAbsences, node) })
 		isStale := len(absences) > 0 || store.GetID()+name != recordedID || !period.Equal(recordedPeriod)
 		isRetryDue := isStale && time.Since(writeTime) >= absenceRecordInterval
-		isRenewalDue := r.isCoordinator() && time.Since(writeTime) >= witness.ClaimInterval
+		isRenewalDue := (r.isCoordinator() || r.replacesLegacyClaims()) && time.Since(writeTime) >= witness.ClaimInterval
 		recordedAbsences = absences
 		if hasNewAbsence || isRetryDue || isRenewalDue {
 			if r.writeProgress(store, name) == nil {

@@ -55,6 +55,8 @@ type disk struct {
 	isNewNode bool
 	// isNewFork is set from `node fork` until the first admission.
 	isNewFork bool
+	// wallMillis is the wall time at which the disk was opened.
+	wallMillis uint64
 	// isBehind is set once a record in the repository, or the disk of a peer that is a copy too, has shown a later state of the node.
 	isBehind bool
 	// abandonedSequence is that of storedClaims. While isBehind is set, it is what an acceptance would give up.
@@ -234,9 +236,17 @@ func (s *start) decide() action {
 	case !s.contacts.IsRecorded && s.isClaimOwn:
 		return s.decideWithoutQuorum(s.claim.Number)
 	case !s.contacts.IsRecorded, !s.isClaimPending:
-		return storeClaim{s.claim.Number + 1}
+		return s.newClaim()
 	}
 	return s.completeClaim()
+}
+
+// newClaim starts a fork at the wall time, because a discarded fork of the same id may have left records in its repository.
+func (s *start) newClaim() storeClaim {
+	if s.isNewFork {
+		return storeClaim{max(s.claim.Number+1, s.wallMillis)}
+	}
+	return storeClaim{s.claim.Number + 1}
 }
 
 // listDueRecords returns nothing while the answers of intact peers make the repository unnecessary.
@@ -291,7 +301,7 @@ func (s *start) completeClaim() action {
 	case hasQuorum && s.isClaimOwn:
 		return admit{}
 	case hasQuorum:
-		return storeClaim{s.claim.Number + 1}
+		return s.newClaim()
 	case s.peersStoreClaims && !s.hasSentClaim:
 		s.hasSentClaim = true
 		return sendClaim{filterNodes(missing, s.hasAnswered)}

@@ -402,3 +402,43 @@ func TestCopyWaitsWhileItsPeersAreAcceptedBeforeTheUpgradeIsFinalized(t *testing
 		p.expectRound(rebuild{})
 	}
 }
+
+func TestObjectionWaitsForItsWitnessToReadTheRecords(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterAnswer answer
+		expected    action
+	}{
+		"the witness is behind too": {answerBehind, wait{reasonJointRollback, nodeIDs{2}}},
+		"the witness is intact":     {answerIntact, rebuild{}},
+		"the witness has stopped":   {answerNone, wait{reasonUncheckedWitness, nodeIDs{2}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newScriptedWitnesses(t)
+			p := w.startProcess(newCrashedDisk())
+			w.responses[2] = checkResponse{IsOpen: true, IsReadingRecord: true, SeenSequence: diskSequence + 1}
+			p.expectRounds(3*roundDuration, wait{reasonUncheckedWitness, nodeIDs{2}})
+			if w.setAnswer(test.laterAnswer, 2); test.laterAnswer != answerNone {
+				w.responses[2] = checkResponse{IsOpen: true, IsBehind: test.laterAnswer == answerBehind, SeenSequence: diskSequence + 1}
+			}
+			p.expectRound(test.expected)
+			if test.laterAnswer == answerNone {
+				p.next.elapsed = jointStartTimeout
+				p.runRound()
+				p.expectRound(rebuild{})
+			}
+		})
+	}
+}
+
+func TestForkIsNotBehindTheRecordsOfADiscardedFork(t *testing.T) {
+	w, found := newScriptedWitnesses(t), newCrashedDisk()
+	found.claim, found.isNewFork, found.isCopy, found.wallMillis = witness.Claim{}, true, true, 2000
+	first := w.startProcess(found)
+	first.next.hasRepository = false
+	first.expectRound(admit{})
+
+	w.records[1] = witness.Record{Start: witness.Claim{Number: 1004, Token: "discarded"}}
+	w.setAnswer(answerUnchecked, 2, 3)
+	found.claim, found.isNewFork, found.isCopy = first.claim, false, false
+	w.startProcess(found).expectRound(admit{})
+}

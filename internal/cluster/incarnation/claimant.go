@@ -101,6 +101,12 @@ func (c *Claimant) observeIncarnation(store witness.Store, current *topology.Top
 		}
 	}()
 	isQuiet, err := store.ObserveIncarnation(ctx)
+	if isQuiet && client.MayHaveLegacyOriginal() {
+		c.term.Node.Logger.Warn("backups wait until the records in the repository show that no other copy of this cluster runs release 0.2.1; "+
+			"if this is a copy, stop its servers and run `stillpoint node fork`", "min_duration", witness.LegacyObservationDuration)
+		err = store.ObserveLegacyOriginal(ctx, c.term.GetTopology)
+		isQuiet = err == nil
+	}
 	if client.HasHeldIncarnation(current) {
 		return true, nil
 	}

@@ -75,7 +75,7 @@ func (s Store) ObserveIncarnation(ctx context.Context) (isQuiet bool, err error)
 	quietClaim := s.client.quietClaim.Load()
 	wasQuiet := quietClaim != nil && *quietClaim == first.Claim
 	remaining := ObservationDuration
-	if first.Number == 0 || wasQuiet || s.hasStoppedMajority(ctx) {
+	if first.Number == 0 && !s.client.MayHaveLegacyOriginal() || wasQuiet || s.hasStoppedMajority(ctx) {
 		remaining = 0
 	}
 	for remaining > 0 {

@@ -86,6 +86,8 @@ type Client struct {
 	// ownedScope is the argument of the last SetOwnedScope.
 	ownedScope       atomic.Pointer[Scope]
 	ownershipChanges syncutil.Notifier
+
+	mayHaveLegacyOriginal atomic.Bool
 }
 
 type objectKey struct{ location, name string }
@@ -107,11 +109,10 @@ func (c *Client) HasHeldIncarnation(current *topology.Topology) bool {
 }
 
 // IsOwner reports whether this process may write to the registers of current without an observation of its own. It
-// always may while the coordinator can be of a release that claims no incarnations.
+// may while the coordinator can be of a release that claims no incarnations, unless it may be a clone.
 func (c *Client) IsOwner(current *topology.Topology) bool {
-	isOutdated := func(node *topology.Node) bool { return !node.MaxClusterVersion.Supports(base.FeatureIncarnations) }
-	mayLackClaims := !current.ClusterVersion.Supports(base.FeatureIncarnations) && slices.ContainsFunc(current.Nodes, isOutdated)
-	return mayLackClaims || c.HasHeldIncarnation(current)
+	mayLackClaims := !current.ClusterVersion.Supports(base.FeatureIncarnations) && slices.ContainsFunc(current.Nodes, IsLegacyNode)
+	return mayLackClaims && !c.MayHaveLegacyOriginal() || c.HasHeldIncarnation(current)
 }
 
 // Store gives access to the registers of one cluster in one repository.

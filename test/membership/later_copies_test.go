@@ -1,0 +1,97 @@
+package membership
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+// startUntilServing runs start, and returns once each of nodes has passed the checks of its disk.
+func (r rollback) startUntilServing(start func(), nodes ...*devcluster.Node) {
+	var counts []int
+	for _, node := range nodes {
+		counts = append(counts, countLogLines(node, "msg=serving"))
+	}
+	start()
+	for index, node := range nodes {
+		testkit.WaitUntil(r.t, "a node to serve", func() bool { return countLogLines(node, "msg=serving") > counts[index] })
+	}
+}
+
+func TestAcceptedCopiesKeepTheirDecisionsAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	r, _ := startProduction(t, 3)
+	copies, earlier := r.copyRunningVolumes(), r.Nodes()[:2]
+	for index, node := range r.Nodes() {
+		r.Must(errors.Join(node.Terminate(), cloneVolume(copies.Nodes()[index], node)))
+	}
+	r.Must(r.StartNodes())
+	for _, node := range r.Nodes() {
+		waitForLog(t, node, "were rolled back together")
+	}
+	r.startUntilServing(func() { r.acceptDisks(earlier...) }, earlier...)
+	r.startUntilServing(func() { r.Must(errors.Join(earlier[0].Restart(), earlier[1].Restart())) }, earlier...)
+	time.Sleep(3 * time.Second) // The earlier copies are a majority, and could elect leaders.
+	r.acceptDisks(r.Nodes()[2])
+	r.expectReturn("last")
+	r.KillNodes()
+	r.expectReturn("last")
+}
+
+func TestNodesThatJoinedAfterTheCopiesStopBeforeThoseServe(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	originals := slices.Clone(r.Nodes())
+	r.KillNodes()
+	restoreVolumes := r.saveVolumes(originals...)
+	startTime := time.Now()
+	r.Must(r.StartNodes())
+	r.waitForStartRecords(startTime)
+	later := []*devcluster.Node{r.MustAddNode(), r.MustAddNode()}
+	waitForStatus(t, r.Cluster, func(status health.Status) bool {
+		return isSettled(status) && !slices.ContainsFunc(later, func(node *devcluster.Node) bool { return findNode(status, node.ID()).ReplicaCount == 0 })
+	})
+	r.writeKeys("new")
+	for _, node := range later {
+		node.ExpectExit()
+	}
+	restoreVolumes()
+	startNodes(r.Cluster, originals...)
+	for _, node := range originals {
+		waitForLog(t, node, "were rolled back together")
+	}
+	r.startUntilServing(func() { r.acceptDisks(originals...) }, originals...)
+	for _, node := range later {
+		waitForLog(t, node, "has excluded the node for good")
+		if countLogSegments(t, node) == 0 {
+			t.Errorf("node %d has no log, expected it to keep its data", node.ID())
+		}
+	}
+	r.expectKeys("old")
+	r.writeKeys("accepted")
+	waitUntilChecked(t, r.Cluster)
+	r.expectKeys("accepted")
+}
+
+func TestAbsentNodeFindsItsMovedPeers(t *testing.T) {
+	t.Parallel()
+	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{Environment: []string{clustertest.ShortMoveDelay}}, "faults"), t: t}
+	r.writeKeys("value")
+	waitUntilChecked(t, r.Cluster)
+	r.Must(r.Nodes()[0].Terminate())
+	for _, node := range r.Nodes()[1:] {
+		r.Must(node.Terminate())
+		moveNode(node, clustertest.ReservePorts(t, 3))
+		r.MustRun("node", "adopt", "--data-dir", node.DataDirectory)
+		r.Must(node.Start())
+		waitUntilListed(t, r.Cluster, []*devcluster.Node{node})
+	}
+	time.Sleep(3 * time.Second) // A registered node announces its address for one more round.
+	r.expectReturn("value")
+}

@@ -95,3 +95,22 @@ func TestAbsentNodeFindsItsMovedPeers(t *testing.T) {
 	time.Sleep(3 * time.Second) // A registered node announces its address for one more round.
 	r.expectReturn("value")
 }
+
+func TestForkOfCopiesAroundARestoreContinuesWithItsMajority(t *testing.T) {
+	t.Parallel()
+	production, _ := startProduction(t, 3)
+	fork := rollback{Cluster: createStoppedServers(t, 3), t: t}
+	for index, node := range production.Nodes() {
+		if index == 2 {
+			production.MustRunAdmin("restore", "latest", "--replace")
+			production.writeKeys("restored")
+			waitUntilChecked(t, production.Cluster)
+		}
+		node.Pause()
+		production.forkVolume(node, fork.Nodes()[index])
+		node.Resume()
+	}
+	fork.Must(fork.StartNodes())
+	fork.expectKeys("production")
+	waitForLog(t, fork.Nodes()[2], "the disk was copied after a restore")
+}

@@ -41,6 +41,8 @@ type addressBook struct {
 	*system.Node
 	// wasMoved is the result of isMoved for the cached topology.
 	wasMoved bool
+	// keepsTopology is set once the cluster has continued from before a restore that this disk has.
+	keepsTopology atomic.Bool
 	// refusal holds the error with which a server that was called by its address has excluded this node.
 	refusal atomic.Pointer[error]
 
@@ -252,7 +254,7 @@ func (b *addressBook) refreshTopology(attempt int) {
 	defer cancel()
 	seeds := b.Config.ListSeeds()
 	servers := b.Transport.ExpandAddress(ctx, seeds[attempt%len(seeds)])
-	if address := servers[attempt/len(seeds)%len(servers)]; b.isOwnClusterAt(ctx, address) {
+	if address := servers[attempt/len(seeds)%len(servers)]; !b.keepsTopology.Load() && b.isOwnClusterAt(ctx, address) {
 		_ = b.PollAddress(ctx, address) // A later round repeats it.
 	}
 }

@@ -172,6 +172,9 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 
 // applyAcceptance reports whether an operator has overruled pending.
 func (c *checker) applyAcceptance(pending wait) bool {
+	if pending.reason == reasonLaterGeneration {
+		return false
+	}
 	// The peers may be starting from later copies.
 	awaitsCopies := c.isAcceptedInAdvance && c.start.isBehind && len(c.start.selectByAnswer(c.start.peers, answerNone)) > 0
 	if awaitsCopies && c.start.elapsed < jointStartTimeout || len(c.start.deferredObjections) > 0 || !hasAcceptance(c.Config.Directory) {
@@ -292,6 +295,12 @@ func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error
 	asked := listWitnesses(cached, c.GetID())
 	nodes := mergeNodes(asked.peers, asked.voters)
 	responses, callErrs := callNodes(nodes, func(node base.NodeID) (checkResponse, error) { return c.askWitness(ctx, cached, node, lastCommitted) })
+	c.start.witnesses = asked
+	c.start.compareGenerations(cached.Generation, nodes, responses)
+	if c.start.findEarlierVoters().reason == reasonLaterGeneration {
+		c.addresses.keepsTopology.Store(true)
+		return nil // The starting voters need this node's answers, so it must not stop.
+	}
 	// A divergence comes first: it forbids the quarantine that other errors cause, and the topology of
 	// the other history does not continue this one.
 	for _, response := range responses {

@@ -94,6 +94,9 @@ type start struct {
 	seenWhileBehind map[base.NodeID]uint64
 	// deferredObjections holds those of the witnesses that may still find their own disks behind the records.
 	deferredObjections map[base.NodeID]error
+	// generation is that of the node's topology, and generations holds those of the witnesses of a start from copies.
+	generation  base.Generation
+	generations map[base.NodeID]base.Generation
 	// hasLaterCopy is set once a witness whose disk is a copy too has seen a later state of the node.
 	hasLaterCopy bool
 	// remainingDelay is the part of moveDelay that no quorum has covered. lastQuorumTime is on the scale of elapsed.
@@ -114,7 +117,8 @@ type start struct {
 func newStart(found disk) *start {
 	return &start{
 		disk: found, remainingDelay: moveDelay, seenWhileBehind: map[base.NodeID]uint64{}, deferredObjections: map[base.NodeID]error{},
-		answers: map[base.NodeID]answer{}, isRecordRead: map[base.NodeID]bool{}, hasAccepted: map[base.NodeID]bool{},
+		generations: map[base.NodeID]base.Generation{},
+		answers:     map[base.NodeID]answer{}, isRecordRead: map[base.NodeID]bool{}, hasAccepted: map[base.NodeID]bool{},
 	}
 }
 
@@ -217,6 +221,9 @@ func (s *start) handleRepositoryClaim(err error) {
 }
 
 func (s *start) decide() action {
+	if pending := s.findEarlierVoters(); pending.reason == reasonLaterGeneration || pending.reason != "" && s.acceptanceNumber == 0 {
+		return pending
+	}
 	if s.acceptanceNumber != 0 && len(s.deferredObjections) == 0 {
 		return s.decideWithoutQuorum(s.acceptanceNumber)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
@@ -441,4 +442,44 @@ func TestForkIsNotBehindTheRecordsOfADiscardedFork(t *testing.T) {
 	w.setAnswer(answerUnchecked, 2, 3)
 	found.claim, found.isNewFork, found.isCopy = first.claim, false, false
 	w.startProcess(found).expectRound(admit{})
+}
+
+func TestCopiesContinueInTheGenerationOfMostVoters(t *testing.T) {
+	encodeDelta := func(generation base.Generation) []byte {
+		editor := topology.New("cluster", 1, "")
+		editor.SetShard(topology.SystemShard, topology.NewShard(nodeIDs{1}))
+		editor.SetLayout(topology.Layout{Generation: generation, Shards: [][]base.NodeID{{1}}})
+		return editor.EncodeDelta(editor.Version)
+	}
+	for _, test := range []struct {
+		// generations are those of nodes 1 to 6. Generation 0 stands for silence.
+		generations [6]base.Generation
+		isMerged    bool
+		expected    action
+	}{
+		{[6]base.Generation{1, 2, 1, 2, 1, 1}, false, admit{}},
+		{[6]base.Generation{1, 2, 1, 2, 2, 1}, true, admit{}},
+		{[6]base.Generation{1, 2, 1, 2, 1, 0}, false, wait{reasonCopy, nodeIDs{2, 4, 6}}},
+		{[6]base.Generation{2, 2, 1, 2, 1, 1}, true, wait{reason: reasonLaterGeneration}},
+		{[6]base.Generation{2, 2, 1, 2, 2, 1}, true, admit{}},
+		{[6]base.Generation{2, 2, 1, 2, 1, 0}, true, wait{reasonCopy, nodeIDs{6}}},
+	} {
+		w, found, nodes := newScriptedWitnesses(t), newCrashedDisk(), nodeIDs{2, 3, 4, 5, 6}
+		found.isNewFork, found.isCopy = true, true
+		p, responses := w.startProcess(found), make([]checkResponse, len(nodes))
+		for index, generation := range test.generations[1:] {
+			if generation != 0 {
+				responses[index] = checkResponse{IsOpen: true, IsDeclaredCopy: true, Delta: encodeDelta(generation)}
+			}
+		}
+		p.witnesses, p.next.hasRepository = p.next.witnesses, false
+		p.compareGenerations(test.generations[0], nodes, responses)
+		for index, node := range nodes {
+			w.responses[node] = responses[index]
+		}
+		if isMerged := responses[0].Delta != nil; isMerged != test.isMerged {
+			t.Errorf("generations %v: the topology of node 2 is merged: %t, expected %t", test.generations, isMerged, test.isMerged)
+		}
+		p.expectRound(test.expected)
+	}
 }

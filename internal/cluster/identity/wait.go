@@ -26,6 +26,7 @@ const (
 	reasonLaterCopy        waitReason = "a later copy of a shard has writes that this disk lacks"
 	reasonUncheckedWitness waitReason = "a starting peer has seen a later state of this disk"
 	reasonLaterNodes       waitReason = "nodes that joined after the state of this disk may still serve"
+	reasonLaterGeneration  waitReason = "the disk was copied after a restore, and those of the system group before it"
 	reasonMove             waitReason = "the node has a new peer address"
 )
 
@@ -50,6 +51,8 @@ func (w wait) describe() string {
 		awaited = fmt.Sprintf("until nodes %v have compared their own disks with the repository, or for %v", w.nodes, jointStartTimeout)
 	case w.reason == reasonLaterNodes:
 		awaited = fmt.Sprintf("until nodes %v have stopped; stop them if this lasts", w.nodes)
+	case w.reason == reasonLaterGeneration:
+		awaited = "for an operator; the cluster continues from before the restore, so start this server on an empty data directory, or all nodes on later copies"
 	case w.reason == reasonObservation:
 		awaited = fmt.Sprintf("for nodes %v, or until the repository has shown no running coordinator for %v", w.nodes, witness.ObservationDuration)
 	case w.reason == reasonVotersBehind:

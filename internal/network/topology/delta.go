@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -125,6 +126,18 @@ func (t *Topology) ApplyDelta(data []byte) (*Topology, error) {
 		return nil, fmt.Errorf("decode topology version %d: %w", version, err)
 	}
 	return next, nil
+}
+
+// ReadDeltaGeneration returns the generation of the topology whose EncodeDelta has returned data, or 0 if data is unreadable.
+func ReadDeltaGeneration(data []byte) base.Generation {
+	decoder := deltaDecoder{Decoder: base.NewDecoder(data)}
+	decoder.ReadVersion("topology", deltaFormatVersion)
+	decoder.ReadUvarint()
+	decoder.ReadUvarint()
+	decoder.ReadBytes()
+	header := Topology{shards: make([]*Shard, 1)}
+	header.readHeader(&decoder, math.MaxUint64)
+	return header.Generation
 }
 
 // readHeader reads the fields between the cluster id and the node entries.

@@ -73,6 +73,11 @@ func (m *Member) SetRecoveryHandlers(load reconcile.ShardLoader, dump reconcile.
 	m.reconciler.SetRecoveryHandlers(load, dump)
 }
 
+// SetErasureGuard calls [reconcile.Reconciler.SetErasureGuard].
+func (m *Member) SetErasureGuard(guard func(*topology.Topology) error) {
+	m.reconciler.SetErasureGuard(guard)
+}
+
 // InstallStagedGroup calls [reconcile.Reconciler.InstallStagedGroup].
 func (m *Member) InstallStagedGroup(generation base.Generation, install func() error) error {
 	return m.reconciler.InstallStagedGroup(generation, install)

@@ -37,6 +37,9 @@ func (r *Reconciler) SetRecoveryHandlers(load ShardLoader, dump ReplicaDumper) {
 	r.loadShard, r.dumpReplica = load, dump
 }
 
+// SetErasureGuard sets the function that must succeed before replicas are erased under a topology. Call it before Start.
+func (r *Reconciler) SetErasureGuard(guard func(*topology.Topology) error) { r.guardErasure = guard }
+
 // Reconciler creates and erases the local replicas.
 type Reconciler struct {
 	*system.Node
@@ -46,6 +49,8 @@ type Reconciler struct {
 	loadShard   ShardLoader
 	dumpReplica ReplicaDumper
 	hasFence    func(base.GroupID) bool
+	// guardErasure is nil without SetErasureGuard.
+	guardErasure func(*topology.Topology) error
 	// loading holds the groups that are being recovered from the repository, and whether that has failed before.
 	loading sync.Map
 	// stagingMutex is held for reading during InstallStagedGroup.
@@ -138,6 +143,11 @@ func (r *Reconciler) reconcileVersion(current *topology.Topology) error {
 	workers.SetLimit(reconcileConcurrency)
 	// Erasing is slow, and must not delay the groups of a new generation.
 	for _, isErasure := range [...]bool{false, true} {
+		if isErasure && r.guardErasure != nil {
+			if err := r.guardErasure(current); err != nil {
+				return err
+			}
+		}
 		for _, change := range changes {
 			if isErasure == (change.Created == 0 && change.Recovered == nil) {
 				workers.Go(func() error { return r.applyChange(current, change) })

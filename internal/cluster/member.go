@@ -64,6 +64,7 @@ func newMember(node *system.Node) *Member {
 	m.joiner = membership.NewJoiner(node, m.prober)
 	m.joiner.VerifyAddress = m.guard.VerifyAddress
 	m.lease = lease.NewHolder(node, m.prober)
+	m.lease.WriteLastRecord = m.guard.WriteLastRecord
 	m.reporter = health.NewReporter(m.prober, m.joiner.RegisterAgain, m.lease.RenewIfExpired)
 	m.gossiper = &system.Gossiper{Node: node, ReportSuspect: m.prober.ReportSuspect, CheckRefusal: m.guard.CheckRefusal}
 	m.gossiper.VisitRing = membership.NewInviter(m.gossiper).SendDueInvitations

@@ -2,6 +2,8 @@ package membership
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -113,4 +115,43 @@ func TestForkOfCopiesAroundARestoreContinuesWithItsMajority(t *testing.T) {
 	fork.Must(fork.StartNodes())
 	fork.expectKeys("production")
 	waitForLog(t, fork.Nodes()[2], "the disk was copied after a restore")
+}
+
+func TestVolumesFromBeforeAChangeOfRepositoryWait(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	r.waitForStartRecords(time.Time{})
+	// The former repository has no record that is later than the volumes.
+	hiddenRepository, backups := r.Repository+"-hidden", t.TempDir()
+	r.Must(os.Rename(r.Repository, hiddenRepository))
+	for _, node := range r.Nodes() {
+		node.Pause()
+	}
+	for _, node := range r.Nodes() {
+		r.Must(os.CopyFS(filepath.Join(backups, formatID(node.ID())), os.DirFS(node.DataDirectory)))
+	}
+	for _, node := range r.Nodes() {
+		node.Resume()
+	}
+	location := t.TempDir()
+	clustertest.WaitUntil(t, func() error {
+		_, err := r.RunAdmin(t.Context(), "snapshot", "settings", "--repository", location)
+		return err
+	})
+	r.writeKeys("new")
+	returnTime := time.Now()
+	r.Must(os.Rename(hiddenRepository, r.Repository))
+	testkit.WaitUntil(t, "a last record in the former repository", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(r.Repository, "witness", "*", "registers", "nodes", "*", "*[0-9]"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && info.ModTime().After(returnTime)
+		})
+	})
+	r.KillNodes()
+	for _, node := range r.Nodes() {
+		r.restoreVolume(node, filepath.Join(backups, formatID(node.ID())))
+	}
+	r.Must(r.StartNodes())
+	r.expectJointRollbackWait(r.Nodes())
 }

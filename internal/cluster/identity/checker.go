@@ -218,6 +218,9 @@ func (c *checker) admitProcess(ctx context.Context) error {
 			return err
 		}
 	}
+	if c.start.acceptanceNumber != 0 || c.start.isNewFork {
+		c.Host.SkipLostRuns()
+	}
 	if c.start.isAmongCopies() {
 		if err := c.joinLaterCopies(ctx); err != nil {
 			return err

@@ -20,10 +20,11 @@ func (c *checker) joinLaterCopies(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	history := c.Host.GetHistory()
 	err := c.claims.updateClaims(func(claims *storedClaims) bool {
 		// The rest of the gap shows a silent peer that returns with its current disk that its writes were lost.
 		if c.start.isNewFork || len(c.start.selectByAnswer(c.start.peers, answerNone)) == 0 {
-			claims.CopiedSequence = c.start.history.GetRunStart() - 1
+			claims.CopiedSequence = history.GetRunStart() - 1
 		}
 		required := map[base.NodeID][]rollback.EntryID{}
 		maps.Copy(required, claims.RequiredEntries)

@@ -184,6 +184,12 @@ func (g *Guard) ResolveAddress(id base.NodeID) string { return g.addresses.resol
 // VerifyAddress makes address that of the member id, if that has moved there.
 func (g *Guard) VerifyAddress(id base.NodeID, address string) { g.addresses.verifyAddress(id, address) }
 
+// WriteLastRecord writes this node's record to the former repository at location, where disks from before the change look for it.
+func (g *Guard) WriteLastRecord(location string) error {
+	recorder := g.checker.recorder
+	return recorder.writeProgress(recorder.getStore().WithLocation(location), g.Identity.Token)
+}
+
 // RecordDivergence makes every later start fail, so that the state is neither used nor erased. cause
 // wraps rollback.ErrDiverged. It returns the error for the operator.
 func (g *Guard) RecordDivergence(cause error) error {

@@ -40,6 +40,7 @@ func (g *Guard) enforceExclusions() {
 	var exclusionCount int
 	var savedCommonVersion base.ClusterVersion
 	var savedLastNodeID base.NodeID
+	var savedRepositoryURL string
 	for g.Context.Err() == nil {
 		changed, current := g.Changes(), g.GetTopology()
 		if current != nil {
@@ -52,6 +53,10 @@ func (g *Guard) enforceExclusions() {
 			isVoter := current.GetShard(topology.SystemShard).FindReplica(g.GetID()) != 0
 			if isVoter && current.LastNodeID != savedLastNodeID && g.SaveTopology() == nil {
 				savedLastNodeID = current.LastNodeID
+			}
+			// A start must read the repository that has the latest records.
+			if current.RepositoryURL != savedRepositoryURL && g.SaveTopology() == nil {
+				savedRepositoryURL = current.RepositoryURL
 			}
 			if count := len(current.LostNodes) + len(current.RevokedCertificates); count != exclusionCount {
 				exclusionCount = count

@@ -167,7 +167,8 @@ func (g *Grantor) fenceFormerRepositories(ctx context.Context) {
 	var writes sync.WaitGroup
 	for _, location := range system.ListFormerRepositories(current) {
 		writes.Go(func() {
-			if g.writeFence(ctx, current, location) != nil {
+			// The record comes second, so that no failure of it delays the fence.
+			if g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil {
 				return
 			}
 			// After a failure, the next term publishes the fence again.

@@ -42,6 +42,9 @@ var (
 // Holder maintains this node's lease.
 type Holder struct {
 	*system.Node
+	// WriteLastRecord shows a disk that still uses the former repository at location that the cluster has run on.
+	WriteLastRecord func(location string) error
+
 	prober      *health.Prober
 	reformCheck reformCheck
 	// expiryNanoseconds counts from originTime. mutex serializes its changes.

@@ -95,8 +95,8 @@ func newDivergenceError(entry EntryID, localTerm uint64) error {
 // skipUntrustedTerms precedes an election. If the voters that have not checked this disk form a
 // majority with it, they may have used terms that it has forgotten, and entries of a reused term
 // would be indistinguishable. The replica then moves to the time of this run's start, in Unix
-// milliseconds, which is above those terms. Disks that were rolled back together pass each other's
-// checks, so it also does so if it has had no leader in this run.
+// milliseconds, which is above those terms, or else far from them (rollback.History.SkipUsedRange).
+// Disks that were rolled back together pass each other's checks, so it also does so if it has had no leader in this run.
 func (r *replica) skipUntrustedTerms(from uint64) {
 	firstTerm := r.core.sequences.GetFirstTerm()
 	isUnchecked := func(id base.ReplicaID) bool {

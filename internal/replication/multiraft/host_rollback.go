@@ -66,6 +66,14 @@ func (h *Host) AbandonSequences(last uint64) {
 	h.core.writeGaps()
 }
 
+// SkipLostRuns calls rollback.History.SkipLostRuns. It must be called before Start.
+func (h *Host) SkipLostRuns() {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	h.core.sequences.SkipLostRuns()
+	h.core.writeGaps()
+}
+
 // RequireEntries keeps each replica from campaigning while it lacks one of entries, which peers have committed.
 // Among disks that were copied at different instants, a majority's votes no longer prove that a log has them.
 // It replaces the entries of its last call, and returns the groups that lack one.
@@ -129,6 +137,10 @@ func (h *Host) CheckCommitted(entries []EntryID, firstTermAfterLoss uint64) erro
 		}
 		index := min(entry.Index, r.getCommittedIndex())
 		if localTerm := r.getTermBound(index); entry.Term > localTerm && (index == entry.Index || firstTermAfterLoss != 0 && entry.Term >= firstTermAfterLoss) {
+			return newDivergenceError(entry, localTerm)
+		}
+		// A clock that was ahead can have given the lost entries the higher term.
+		if localTerm := r.log.findTerm(index); firstTermAfterLoss != 0 && index == entry.Index && entry.Term >= firstTermAfterLoss && entry.Term < localTerm {
 			return newDivergenceError(entry, localTerm)
 		}
 	}

@@ -77,6 +77,11 @@ func (c *Core) startLog(recovery *Recovery) {
 	c.segments, c.contacts, c.initialContacts = recovery.segments, recovery.contacts, recovery.contacts.Nodes
 	c.logsTermEnds = recovery.hasTermEnds
 	c.sequences.StartRun(c.Environment.GetWallTime())
+	var lastTerm uint64
+	for _, stored := range recovery.groups {
+		lastTerm = max(lastTerm, stored.hardState.Term)
+	}
+	c.sequences.SkipUsedRange(lastTerm, c.Random)
 }
 
 // beginRecord starts a record in the next frame, and returns the payload for the caller to extend.

@@ -57,6 +57,8 @@ type scriptedNode struct {
 	inputs       []func()
 	tasks        []*ApplyTask
 	fetches      []*Fetch
+	// seedOffset changes the random numbers of the next start.
+	seedOffset uint64
 	// mayDiverge makes ErrDiverged stop the node instead of the test.
 	mayDiverge bool
 	// The tasks of blockedGroup, and blocked fetches and log writes, wait for the test.
@@ -107,7 +109,7 @@ func (n *scriptedNode) startCore() {
 	n.isDead, n.inputs, n.tasks, n.fetches = false, nil, nil, nil
 	var err error
 	n.Core, err = NewCore(CoreConfig{
-		Node: n.id, Environment: n, Random: rand.New(rand.NewPCG(uint64(n.id), 1)), Logger: slog.New(slog.DiscardHandler),
+		Node: n.id, Environment: n, Random: rand.New(rand.NewPCG(uint64(n.id), 1+n.seedOffset)), Logger: slog.New(slog.DiscardHandler),
 		RetainedLogBytes: scriptedLogBytes, QueueBytes: scriptedQueueBytes,
 	}, recovery)
 	must(n.cluster.t, err)

@@ -45,3 +45,29 @@ func TestDisksThatAreRolledBackTogetherReuseNoTerm(t *testing.T) {
 		t.Errorf("terms after two starts from the same disks = %v, expected them to ascend", terms)
 	}
 }
+
+func TestRolledBackDisksReuseNoTermAfterAClockWasAhead(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	restartNodes := func(clockError time.Duration) uint64 {
+		for _, n := range c.nodes {
+			n.clockError, n.seedOffset = clockError, n.seedOffset+1
+			clear(n.states)
+			n.startCore()
+		}
+		c.runFor(3 * time.Second)
+		ends := c.nodes[0].ListTermEnds(testGroup)
+		return ends[len(ends)-1].Term
+	}
+	restartNodes(24 * time.Hour)
+	var copies []scriptedNode
+	for _, n := range c.nodes {
+		copies = append(copies, scriptedNode{frames: slices.Clone(n.frames), firstSegment: n.firstSegment})
+	}
+	lostTerm := restartNodes(0)
+	for index, n := range c.nodes {
+		n.frames, n.firstSegment = copies[index].frames, copies[index].firstSegment
+	}
+	if term := restartNodes(0); max(term, lostTerm)-min(term, lostTerm) < 10 {
+		t.Errorf("term = %d, expected one far from the lost term %d", term, lostTerm)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,10 +22,19 @@ var ErrOutdatedDisk = errors.New("the data directory is older than the state tha
 // maxGapCount is the number of restarts for which an outdated disk stays detectable.
 const maxGapCount = 64
 
+const (
+	// SkipUsedRange skips from minRandomSkip to twice as many sequences, which is one of about 69,000 first terms.
+	minRandomSkip = 1 << 36
+	// lostRunsSkip exceeds the random skips of maxGapCount runs.
+	lostRunsSkip = 2 * maxGapCount * minRandomSkip
+	// maxSkippedTerm keeps sequences from overflowing.
+	maxSkippedTerm = 1 << 43
+)
+
 // History numbers the frames of a log. Each run of the process skips ahead to the wall clock in
 // nanoseconds and records the skipped range. The frames that a rolled-back disk lost fall into that
-// gap, so they are recognized even after the disk has written more. A wrong clock can only hide a
-// loss; it never makes an intact disk look outdated.
+// gap, so they are recognized even after the disk has written more. If an earlier clock was ahead, the run
+// skips a random range instead. A wrong clock never makes an intact disk look outdated.
 type History struct {
 	// Durable is the sequence of the last synced frame.
 	Durable uint64
@@ -32,6 +42,8 @@ type History struct {
 	gaps    []gap
 	// abandoned is the highest argument of Abandon.
 	abandoned uint64
+	// isAheadOfClock is set if SkipUsedRange has moved the start of this run.
+	isAheadOfClock bool
 }
 
 // gap is an exclusive range of sequences that this disk never wrote.
@@ -45,6 +57,28 @@ func (g gap) getFirstTerm() uint64 { return g.before / uint64(time.Millisecond) 
 func (h *History) StartRun(wallTime time.Time) {
 	h.next = max(h.Durable+1, uint64(max(wallTime.UnixNano(), 0)))
 	h.gaps = append(h.gaps[max(len(h.gaps)+1-maxGapCount, 0):], gap{h.Durable, h.next})
+}
+
+// SkipUsedRange must follow StartRun. lastTerm is the highest Raft term on the disk. If that or the log is ahead of the clock,
+// a lost run from the same disk may have used the sequences and terms that follow them, so this run starts at a random distance.
+func (h *History) SkipUsedRange(lastTerm uint64, random *rand.Rand) {
+	if used := max(h.Durable+1, min(lastTerm+1, maxSkippedTerm)*uint64(time.Millisecond)); h.Durable != 0 && used >= h.next {
+		h.isAheadOfClock = true
+		h.moveRunStart(used + minRandomSkip + random.Uint64N(minRandomSkip))
+	}
+}
+
+// SkipLostRuns makes the terms of this run exceed those of the runs that the disk is known to have lost, unless the clock
+// ensures that. It must precede the first TakeNext.
+func (h *History) SkipLostRuns() {
+	if h.isAheadOfClock {
+		h.moveRunStart(h.next + lostRunsSkip)
+	}
+}
+
+func (h *History) moveRunStart(sequence uint64) {
+	h.next, h.gaps = sequence, slices.Clone(h.gaps)
+	h.gaps[len(h.gaps)-1].before = sequence
 }
 
 // GetRunStart returns the sequence of the first frame of this run.

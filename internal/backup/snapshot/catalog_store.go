@@ -29,6 +29,8 @@ const (
 	mergePrefix    = documentPrefix + "merge/"
 	// reinstatedPrefix holds Header.ReinstatedCuts, which release 0.2.0 would drop from the header.
 	reinstatedPrefix = documentPrefix + "reinstated/"
+	// lossCountKey repeats Header.LossCount, which release 0.2.1 drops from the header.
+	lossCountKey = documentPrefix + "loss-count"
 
 	legacyCatalogVersion = 1
 	catalogVersion       = 2
@@ -56,12 +58,15 @@ func loadCatalog(system *cluster.Coordinator) (catalog.Catalog, error) {
 func decodeCatalog(documents []system.Document) (result catalog.Catalog, err error) {
 	var chains []chainDocument
 	var encodedHeader []byte
+	var lossCount int
 	header := headerDocument{Version: catalogVersion}
 	for _, document := range documents {
 		switch {
 		case document.Key == headerKey:
 			header.Settings.CheckpointWindow = catalog.DefaultCheckpointWindow // Earlier releases store none.
 			encodedHeader, err = document.Value, json.Unmarshal(document.Value, &header)
+		case document.Key == lossCountKey:
+			err = json.Unmarshal(document.Value, &lossCount)
 		case document.Key == indexesKey:
 			err = json.Unmarshal(document.Value, &result.DecidedIndexes)
 		case strings.HasPrefix(document.Key, chainPrefix):
@@ -84,6 +89,7 @@ func decodeCatalog(documents []system.Document) (result catalog.Catalog, err err
 	if header.Version != catalogVersion && header.Version != legacyCatalogVersion {
 		return catalog.Catalog{}, fmt.Errorf("the snapshot catalog has version %d, this program reads versions up to %d: %w", header.Version, catalogVersion, base.ErrUnknownVersion)
 	}
+	header.LossCount = max(header.LossCount, lossCount)
 	result.Header, result.Chains = header.Header, make([]catalog.Chain, len(result.DecidedIndexes))
 	for _, chain := range chains {
 		result.Chains[chain.Index] = chain.Chain
@@ -120,6 +126,9 @@ func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) 
 func encodeCatalogChanges(previous, next *catalog.Catalog) (system.Update, error) {
 	header, err := json.Marshal(headerDocument{Version: catalogVersion, Header: next.Header})
 	update := system.Update{Puts: []system.Put{{Key: headerKey, Value: header}}}
+	if next.LossCount != 0 {
+		update.Puts = append(update.Puts, system.Put{Key: lossCountKey, Value: fmt.Append(nil, next.LossCount)})
+	}
 	err = cmp.Or(err,
 		addChanges(&update, previous.Attempts, next.Attempts, func(attempt *catalog.Attempt) string { return attemptPrefix + attempt.ID }),
 		addChanges(&update, previous.Requests, next.Requests, func(request *catalog.Request) string { return requestPrefix + request.ID }),

@@ -50,3 +50,20 @@ func TestAdoptingAMergeRewritesOnlyItsChains(t *testing.T) {
 	}
 	store(catalog.Catalog{DecidedIndexes: make([]uint64, 3), Chains: make([]catalog.Chain, 3)})
 }
+
+func TestLossCountSurvivesAHeaderThatLacksIt(t *testing.T) {
+	documents := map[string]system.Document{}
+	// Release 0.2.1 stores the second header.
+	for _, header := range []catalog.Header{{LossCount: 2}, {}} {
+		update, err := encodeCatalogChanges(&catalog.Catalog{}, &catalog.Catalog{Header: header})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, put := range update.Puts {
+			documents[put.Key] = system.Document{Key: put.Key, Value: put.Value}
+		}
+	}
+	if loaded, err := decodeCatalog(slices.Collect(maps.Values(documents))); err != nil || loaded.LossCount != 2 {
+		t.Errorf("LossCount = %d with error %v, expected 2", loaded.LossCount, err)
+	}
+}

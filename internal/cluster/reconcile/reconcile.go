@@ -288,7 +288,7 @@ func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState)
 	}
 	id := cached.FindToken(state.Identity.Token).ID
 	// A cluster that was rolled back to before the node joined has not assigned its id, or has given it to another node.
-	wasForgotten := id > current.LastNodeID || current.GetNode(id) != nil
+	wasForgotten := id > current.LastNodeID || current.GetNode(id) != nil && current.GetNode(id).Token != state.Identity.Token
 	return wasForgotten || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
 		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
 }

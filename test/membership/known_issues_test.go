@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -52,7 +54,9 @@ func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
 	r.startOutdatedMajority()
 	waitForLog(t, r.rolledBack, "no node that saw this one stop has answered")
 	time.Sleep(3 * time.Second)
-	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err(), "^(LOADING|CLUSTERDOWN|TRYAGAIN)")
+	// A client of all nodes may try only the stopped one.
+	client := r.NewClient(func(options *redis.ClusterOptions) { options.Addrs = []string{r.rolledBack.ClientAddress} })
+	testkit.ExpectFailure(t, client.Get(t.Context(), "key:0").Err(), "^(LOADING|CLUSTERDOWN|TRYAGAIN)")
 }
 
 // The clone's disks and flags equal those of its original after a reboot.

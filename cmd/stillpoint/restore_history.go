@@ -36,7 +36,11 @@ func printRestoreTable(output io.Writer, operations ...restore.Operation) {
 		if operation.Request.DryRun {
 			state += " (dry run)"
 		}
+		safetyCopy := cmp.Or(operation.Salvage.Repository, operation.SafetySnapshotID, "-")
+		if operation.KeepsReplacedData {
+			safetyCopy += " (being verified)"
+		}
 		_, _ = fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d%%\t%s\t%s\n", operation.ID, state, operation.StartTime.Format(time.RFC3339),
-			operation.User, operation.SnapshotID, operation.StagedPercent, cmp.Or(operation.SafetySnapshotID, "-"), operation.Reason)
+			operation.User, operation.SnapshotID, operation.StagedPercent, safetyCopy, operation.Reason)
 	}
 }

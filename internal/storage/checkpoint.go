@@ -68,6 +68,8 @@ type checkpointStore struct {
 
 	readerMutex sync.Mutex
 	reader      *CheckpointReader
+	// keptMutexes has a *sync.Mutex for each base.Generation that has been kept.
+	keptMutexes sync.Map
 
 	mutex sync.Mutex
 	// list is oldest first. It is replaced, never modified.
@@ -119,7 +121,9 @@ func (s *checkpointStore) load() {
 func (s *checkpointStore) createCheckpoint(policy CheckpointPolicy) error {
 	s.lastNumber++
 	created := &Checkpoint{FormatVersion: checkpointFormatVersion, Number: s.lastNumber, Generation: policy.Generation, Epoch: policy.Epoch}
-	err := s.linkGroups(created)
+	err := s.linkGroups(created, s.getPath(created.Number, ""), func(listed listedGroup, stored descriptor) bool {
+		return !stored.isExpiryIndexIncomplete && !s.engine.hasDamagedFile(listed.space)
+	})
 	if err == nil {
 		created.Files, err = s.listFiles(created.Number)
 	}
@@ -136,8 +140,8 @@ func (s *checkpointStore) createCheckpoint(policy CheckpointPolicy) error {
 	return nil
 }
 
-// linkGroups creates the directory of checkpoint, and sets its Time and Shards.
-func (s *checkpointStore) linkGroups(checkpoint *Checkpoint) error {
+// linkGroups creates directory with the selected groups, and sets the Time and the Shards of checkpoint.
+func (s *checkpointStore) linkGroups(checkpoint *Checkpoint, directory string, isSelected func(listedGroup, descriptor) bool) error {
 	e := s.engine
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
@@ -146,14 +150,14 @@ func (s *checkpointStore) linkGroups(checkpoint *Checkpoint) error {
 	var spans []pebble.CheckpointSpan
 	for _, listed := range e.listShardGroups(checkpoint.Generation) {
 		stored, _, err := readDescriptor(d, listed.space)
-		if err != nil || stored.isExpiryIndexIncomplete || e.hasDamagedFile(listed.space) {
+		if err != nil || !isSelected(listed, stored) {
 			continue
 		}
 		checkpoint.Shards[stored.group.Shard()] = CheckpointShard{stored.applied.Index, stored.applied.Term, listed.space.getPrefix()}
 		lower, upper := keyspaceRange{listed.space, listed.space}.encodeBounds()
 		spans = append(spans, pebble.CheckpointSpan{Start: lower, End: upper})
 	}
-	return d.Checkpoint(s.getPath(checkpoint.Number, ""), pebble.WithRestrictToSpans(spans))
+	return d.Checkpoint(directory, pebble.WithRestrictToSpans(spans))
 }
 
 func (e *Engine) listShardGroups(generation base.Generation) []listedGroup {

@@ -32,14 +32,9 @@ func (e *Engine) OpenCheckpoint(checkpoint *Checkpoint) (*CheckpointReader, erro
 		return nil, ErrClosed
 	}
 	s.reader.Close()
-	options := (&database{engine: e}).newPebbleOptions()
-	options.ReadOnly, options.DisableTableStats = true, true
-	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // The read returns the error.
 	reader := &CheckpointReader{Checkpoint: checkpoint, engine: e}
-	err := pebbleutil.CheckManifest(e.options.FileSystem, directory)
-	if err == nil {
-		reader.database, err = pebble.Open(directory, options)
-	}
+	var err error
+	reader.database, err = e.openCheckpointDatabase(directory)
 	if err != nil {
 		if err = classifyOpenError(err); isCorruption(err) {
 			s.deleteCheckpoint(checkpoint.Number, "it is damaged")
@@ -49,6 +44,16 @@ func (e *Engine) OpenCheckpoint(checkpoint *Checkpoint) (*CheckpointReader, erro
 	s.reader = reader
 	s.setOpenNumber(checkpoint.Number)
 	return reader, nil
+}
+
+func (e *Engine) openCheckpointDatabase(directory string) (*pebble.DB, error) {
+	if err := pebbleutil.CheckManifest(e.options.FileSystem, directory); err != nil {
+		return nil, err
+	}
+	options := (&database{engine: e}).newPebbleOptions()
+	options.ReadOnly, options.DisableTableStats = true, true
+	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // The read returns the error.
+	return pebble.Open(directory, options)
 }
 
 func (s *checkpointStore) setOpenNumber(number uint64) {

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,12 +54,7 @@ func (s *checkpointStore) scrubDueFiles(start, end time.Time) (err error) {
 			err = cmp.Or(err, verifyErr)
 			continue
 		}
-		slog.Error("deleting the checkpoints of a damaged file", "path", path, "error", verifyErr.Error())
-		for _, checkpoint := range e.ListCheckpoints() {
-			if slices.Contains(checkpoint.Files, file) {
-				s.deleteCheckpoint(checkpoint.Number, "it is damaged")
-			}
-		}
+		s.deleteCheckpointsOfFile(file, path, verifyErr)
 	}
 	return err
 }

@@ -102,7 +102,7 @@ func (r *attemptRunner) recoverAttempt() {
 func (r *attemptRunner) getRunDeadline() time.Duration {
 	hasRequest := r.catalog.countPendingRequests() > 0
 	switch {
-	case r.step == stepIdle && r.chains.deferredCount > 0:
+	case r.step == stepIdle && (r.chains.deferredCount > 0 || r.isWaitingForParent()):
 		return barrier.Never
 	case r.step == stepIdle && hasRequest:
 		return r.retries.nextStartTime
@@ -135,6 +135,9 @@ func (r *attemptRunner) advanceRun() {
 func (r *attemptRunner) recordAttempt() {
 	c := &r.catalog
 	r.refreshCluster()
+	if r.isWaitingForParent() { // The refresh has found the switch of a restore.
+		return
+	}
 	plan := r.openUpload()
 	plan.NeedsTermEnds = true
 	if !r.hasDeferred {

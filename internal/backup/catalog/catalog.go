@@ -93,6 +93,8 @@ type Header struct {
 	Parent        *repository.Manifest  `json:"parent,omitempty"`
 	IsParentNamed bool                  `json:"is_parent_named,omitempty"`
 	UnusedParents []repository.Manifest `json:"unused_parents,omitempty"`
+	// IsParentVerified is set once every object of Parent has been read intact since its restore began.
+	IsParentVerified bool `json:"is_parent_verified,omitempty"`
 	// HasChainTerms is set while Chain.Term is current. A coordinator of release 0.2.0 drops it, and updates no term.
 	HasChainTerms bool `json:"has_chain_terms,omitempty"`
 	// KeepsPartialFlags is dropped by a coordinator of release 0.2.1, which sets no Snapshot.IsPartial. MayLackPartialFlags

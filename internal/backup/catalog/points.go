@@ -43,6 +43,9 @@ func (m *Manager) GetPointFailure() string {
 	if m.statementError != nil {
 		return truncateText(m.statementError.Error())
 	}
+	if m.stored.HasUnverifiedParent() {
+		return unverifiedParentReason
+	}
 	return m.attempts.points.pointFailure
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -101,6 +102,9 @@ func (q requestQueue) isExhausted(request *Request) bool {
 		case attempt.MemberCount > 0 && (attempt.Cause == barrier.CauseSlowMember || attempt.Cause == barrier.CauseHoldBroken):
 			delayedCount++ // Every shard had a leader, so another attempt can succeed without any repair.
 		}
+	}
+	if strings.HasPrefix(request.ID, SafetyRequestPrefix) && repositoryFailureCount > 0 {
+		return true // Clients are refused until the request ends, and the driver has already retried for seconds.
 	}
 	return len(attempts)-delayedCount >= DefaultMaxAttempts || len(attempts) >= MaxAttemptsLimit || repositoryFailureCount >= defaultMaxRepositoryFailures
 }

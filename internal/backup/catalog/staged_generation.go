@@ -22,6 +22,8 @@ type StagedGeneration struct {
 	Generation base.Generation `json:"generation"`
 	// Parent is the restored cut, if the series still has it and the restore holds it.
 	Parent *repository.Manifest `json:"parent,omitempty"`
+	// IsParentVerified is that of Header.
+	IsParentVerified bool `json:"is_parent_verified,omitempty"`
 	// IsEncrypted forbids uploads while the cluster has no recipients.
 	IsEncrypted bool `json:"is_encrypted,omitempty"`
 	// IsUnpaced is set if the cluster has no keys, and so no clients whose latency matters.
@@ -145,7 +147,7 @@ func (s *chainSet) adoptStagedGeneration(replacedChains []Chain) {
 		return
 	case c.Staged.Generation < c.Generation:
 	case s.canInheritFrom(c.Staged.Parent):
-		c.Parent, c.Staged.Parent = c.Staged.Parent, nil
+		c.Parent, c.IsParentVerified, c.Staged.Parent = c.Staged.Parent, c.Staged.IsParentVerified, nil
 		copy(c.Chains, replacedChains)
 		for index, replaced := range c.Chains {
 			c.Chains[index] = Chain{
@@ -192,7 +194,7 @@ func (s *chainSet) releaseParent() {
 	if !c.IsParentNamed {
 		s.addUnusedParent(c.Parent)
 	}
-	c.Parent, c.IsParentNamed = nil, false
+	c.Parent, c.IsParentNamed, c.IsParentVerified = nil, false, false
 }
 
 func (s *chainSet) addUnusedParent(parent *repository.Manifest) {

@@ -10,8 +10,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// restoreInPlace switches to a generation whose parent is the snapshot id.
+// restoreInPlace switches to a generation whose parent is the snapshot id, and reports that parent as intact.
 func (c *testCluster) restoreInPlace(id string) {
+	c.restoreWithoutVerification(id)
+	c.run(c.manager.RecordParentVerification(c.now, c.generation, true), nil)
+}
+
+func (c *testCluster) restoreWithoutVerification(id string) {
 	parent := &repository.Manifest{ID: id, ShardCount: testNodeCount, Tables: make([]repository.TableReference, 1)}
 	c.run(c.manager.SetStagedGeneration(c.now, StagedGeneration{Generation: c.generation + 1, Parent: parent}), nil)
 	c.generation++

@@ -113,11 +113,13 @@ type Operation struct {
 	// Generation is the generation that is staged. It is 0 in a dry run.
 	Generation       base.Generation `json:"generation,omitempty"`
 	SafetySnapshotID string          `json:"safety_snapshot_id,omitempty"`
+	// KeepsReplacedData is set from the switch until the safety snapshot has been read in full, or Salvage has replaced it.
+	KeepsReplacedData bool `json:"keeps_replaced_data,omitempty"`
 	// IsResumed is set if the operation continues with the shards that a failed one staged.
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// IsResumable is set on a failed operation whose staged shards were kept for a repetition.
 	IsResumable bool `json:"is_resumable,omitempty"`
-	// Salvage takes the place of the safety snapshot if a shard is unavailable.
+	// Salvage takes the place of the safety snapshot if a shard is unavailable, or if that snapshot is damaged.
 	Salvage Salvage `json:"salvage,omitzero"`
 	Progress
 	// UnservedShardCount counts restored shards that had no leader when the operation completed.

@@ -75,14 +75,19 @@ func (j *stagingJob) openCheckpointSource(ctx context.Context, snapshot *content
 	s := j.service
 	source := &checkpointSource{service: s, job: j, snapshot: snapshot}
 	candidates := newCheckpointTarget(snapshot.Manifest).selectCheckpoints(s.Engine)
-	for source.reader == nil {
+	for source.reader == nil && ctx.Err() == nil {
 		checkpoint, deltas := j.selectBestCheckpoint(ctx, snapshot, candidates)
 		if checkpoint == nil {
 			break
 		}
-		if reader, err := s.Engine.OpenCheckpoint(checkpoint); err == nil {
+		reader, err := s.Engine.OpenCheckpoint(checkpoint)
+		if err == nil && j.mustVerifyCheckpoint() {
+			err = j.verifyCheckpoint(ctx, reader)
+		}
+		if err == nil {
 			source.reader, source.deltas = reader, deltas
 		} else {
+			reader.Close()
 			s.Logger.Warn("a checkpoint is unusable", "error", err.Error())
 			candidates = slices.DeleteFunc(candidates, func(other *storage.Checkpoint) bool { return other == checkpoint })
 		}

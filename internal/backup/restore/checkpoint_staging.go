@@ -12,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -23,6 +24,8 @@ const (
 	patchWriterBytes = 2 << 20
 	// A node reads its cloned replicas once, to count their keys and check their files, if they have at most maxCountedBytes.
 	maxCountedBytes = 32 << 20
+	// With minRepairableReplicaCount replicas, a shard keeps its majority while peers repair one that is damaged.
+	minRepairableReplicaCount = 3
 )
 
 // cloneCheckpoint stages as many of the job's shards as it can from a local checkpoint, and returns the updated storedGroups.
@@ -45,6 +48,21 @@ func (j *stagingJob) cloneCheckpoint(ctx context.Context, snapshot *contents.Sna
 	damaged := j.addClonedShards(ctx, cloned)
 	storedGroups, err = j.service.Engine.ListGroups()
 	return slices.DeleteFunc(storedGroups, func(group base.GroupID) bool { return slices.Contains(damaged, group) }), err
+}
+
+// mustVerifyCheckpoint reports whether damage that is found after the switch would halt a shard.
+func (j *stagingJob) mustVerifyCheckpoint() bool {
+	return j.request.VerifiesCheckpoint || j.service.Member.GetTopology().ReplicationFactor < minRepairableReplicaCount
+}
+
+// verifyCheckpoint counts the files of reader as staged while it reads them, so that the job does not look stalled.
+func (j *stagingJob) verifyCheckpoint(ctx context.Context, reader *storage.CheckpointReader) error {
+	progress := &stagedShard{job: j}
+	defer func() { progress.addCounts(StagingCounts{ByteCount: -progress.counts.ByteCount}) }()
+	return reader.VerifyFiles(ctx, func(byteCount int64) error {
+		progress.addCounts(StagingCounts{ByteCount: byteCount})
+		return j.getPacer().WaitForBytes(ctx, pace.PriorityRedundancy, int(byteCount))
+	})
 }
 
 // cloneShards returns the shards that it has staged, also with an error.

@@ -58,7 +58,7 @@ func (c *Core) Run(ctx context.Context) {
 			err = c.unfenceShards(ctx, current, notice.UnfenceEpoch, unfencedEpochs)
 		}
 		if current.Version != cleanedVersion {
-			cleanErr := c.stager.eraseAbandoned(current, notice)
+			cleanErr := errors.Join(c.stager.eraseAbandoned(current, notice), c.releaseKeptGenerations(current))
 			err = errors.Join(err, cleanErr)
 			if cleanErr == nil {
 				cleanedVersion = current.Version

@@ -102,33 +102,18 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 		return nil, err
 	}
 	defer func() { _ = destination.Close() }()
-	var groups []base.GroupID
-	var ranges []export.Range
+	exportRequest := export.Request{
+		Repository: destination, SnapshotID: request.SnapshotID, Node: s.Member.GetID(), Generation: request.Generation,
+		Recipients: request.Recipients, OnProgress: func(int) { stallTimer.Reset(stallTimeout) },
+	}
 	for _, source := range request.Sources {
-		groups, ranges = append(groups, base.NewGroupID(request.Generation, source.Shard)), append(ranges, export.Range{Shard: source.Shard})
+		exportRequest.Ranges = append(exportRequest.Ranges, export.Range{Shard: source.Shard})
 	}
-	pin, err := s.Engine.Pin(groups)
-	if err != nil {
-		return nil, err
+	exportSources := s.exportLiveReplicas
+	if request.Generation < s.Member.GetTopology().Generation {
+		exportSources = s.exportKeptReplicas
 	}
-	defer pin.Close()
-	for index, source := range request.Sources {
-		if source.IsLeader {
-			continue
-		}
-		err := pin.GetReader(groups[index]).Scan(nil, nil, func(_, _ []byte) bool {
-			stallTimer.Reset(stallTimeout)
-			return ctx.Err() == nil
-		})
-		if errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) {
-			return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
-		}
-	}
-	results, err := export.WriteRanges(ctx, export.Request{
-		Pin: pin, Repository: destination, SnapshotID: request.SnapshotID, Node: s.Member.GetID(), Generation: request.Generation,
-		Recipients: request.Recipients, Ranges: ranges,
-		OnProgress: func(int) { stallTimer.Reset(stallTimeout) },
-	})
+	results, err := exportSources(ctx, exportRequest, request.Sources)
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -137,4 +122,29 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 		exported = append(exported, result.Shard)
 	}
 	return repository.EncodeShards(exported), err
+}
+
+// exportLiveReplicas is export.WriteRanges for sources. It first reads those that are no leaders.
+func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Request, sources []ReplicaState) (_ []export.Result, err error) {
+	var groups []base.GroupID
+	for _, source := range sources {
+		groups = append(groups, base.NewGroupID(request.Generation, source.Shard))
+	}
+	if request.Pin, err = s.Engine.Pin(groups); err != nil {
+		return nil, err
+	}
+	defer request.Pin.Close()
+	for index, source := range sources {
+		if source.IsLeader {
+			continue
+		}
+		err := request.Pin.GetReader(groups[index]).Scan(nil, nil, func(_, _ []byte) bool {
+			request.OnProgress(0)
+			return ctx.Err() == nil
+		})
+		if errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) {
+			return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
+		}
+	}
+	return export.WriteRanges(ctx, request)
 }

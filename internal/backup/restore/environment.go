@@ -79,7 +79,10 @@ type Snapshots interface {
 	RecordRestore(ctx context.Context, restore snapshot.RestoreRecord) (warning string, err error)
 	SetStagedRestore(ctx context.Context, restore snapshot.StagedRestore) error
 	UploadStagedShards(ctx context.Context, generation base.Generation, node base.NodeID, shards []base.ShardID) (isDone bool, err error)
-	CheckLatestCut(ctx context.Context)
+	WaitForParents(ctx context.Context) error
+	VerifyLatestCut(ctx context.Context) error
+	VerifySafetySnapshot(ctx context.Context, id string) error
+	CheckUploads(ctx context.Context) error
 	ReserveBarrier(ctx context.Context) error
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error
@@ -107,6 +110,11 @@ type Storage interface {
 	ListCheckpointShards(target CheckpointTarget) []base.ShardID
 	// StartStaging returns at once. The job skips the groups that the engine already holds.
 	StartStaging(request StageRequest) Job
+	// ListKeptReplicas describes what this node keeps of a replaced generation. IsLeader is set for the replicas that
+	// have applied the fence of the restore.
+	ListKeptReplicas(kept KeptGeneration) ([]ReplicaState, error)
+	// ReleaseKeptGenerations erases each kept generation for which isReleased is true.
+	ReleaseKeptGenerations(isReleased func(base.Generation) bool) error
 	// ExportReplicas returns the exported shards in the form of repository.EncodeShards.
 	ExportReplicas(ctx context.Context, request SalvageRequest) ([]byte, error)
 }

@@ -31,6 +31,7 @@ const (
 // Run advances the running operation, if there is one, until the term ends.
 func (c *Coordinator) Run() {
 	termContext := c.term.Context()
+	c.Go(c.verifySafetySnapshots)
 	for termContext.Err() == nil {
 		changed := c.changes.Changes()
 		// A phase is interrupted by any other change of the state, which can only be a cancellation.
@@ -90,6 +91,11 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if err := c.setHold(ctx, *operation, true); err != nil {
 			return fmt.Errorf("protect snapshot %s from deletion: %w", operation.SnapshotID, err)
 		}
+		if err := c.announceStaging(ctx, *operation); err != nil {
+			return err
+		}
+		started := c.startVerification(ctx, *operation)
+		defer started.cancel()
 		operation.Progress, err = c.stageShards(ctx, *operation, planned)
 		if lost, isLost := errors.AsType[lostNodeError](err); isLost {
 			err = c.replanStaging(ctx, operation, planned, lost)
@@ -111,10 +117,15 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			operation.IsResumable = true
 			return err
 		}
-		if err := c.prepareSafetySnapshot(ctx, *operation); err != nil {
+		hasDamagedChains, err := c.waitForVerification(ctx, *operation, started)
+		if err == nil {
+			err = c.checkSource(ctx, operation.Plan)
+		}
+		if err != nil {
+			c.Snapshots.ReportReadFailure(ctx, err)
 			return err
 		}
-		if err := c.checkSource(ctx, operation.Plan); err != nil {
+		if err := c.prepareSafetySnapshot(ctx, *operation, hasDamagedChains); err != nil {
 			return err
 		}
 		operation.State, operation.FenceTime = StateFencing, c.GetWallTime()
@@ -192,24 +203,32 @@ func (o Operation) needsSalvage() bool {
 }
 
 // prepareSafetySnapshot does the work and the waiting that would otherwise happen behind the fence.
-func (c *Coordinator) prepareSafetySnapshot(ctx context.Context, operation Operation) error {
+func (c *Coordinator) prepareSafetySnapshot(ctx context.Context, operation Operation, hasDamagedChains bool) error {
 	if !operation.needsSafetySnapshot() {
 		return nil
 	}
-	checked := make(chan struct{})
-	c.Go(func() {
-		defer close(checked)
-		c.Snapshots.CheckLatestCut(ctx)
-	})
-	if operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
-		if _, err := takeSnapshot(ctx, operation, "base", c.Snapshots.CreatePoint); err != nil {
-			return err
-		}
+	status, err := c.Snapshots.GetStatus(ctx)
+	if err != nil {
+		return err
 	}
-	if err := c.Wait(ctx, checked); err != nil {
+	// Only a safety snapshot may build on the unverified source of the previous restore.
+	if (hasDamagedChains || operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes) && !status.IsVerifyingRestoredCut {
+		_, err = takeSnapshot(ctx, operation, "base", c.Snapshots.CreatePoint)
+	} else {
+		err = wrapSafetyError(c.Snapshots.CheckUploads(ctx))
+	}
+	if err != nil {
 		return err
 	}
 	return c.Snapshots.ReserveBarrier(ctx)
+}
+
+// wrapSafetyError returns nil for a nil err.
+func wrapSafetyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the safety snapshot failed (--safety-snapshot never restores without it): %w", err)
 }
 
 // takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.
@@ -219,7 +238,7 @@ func takeSnapshot(ctx context.Context, operation Operation, purpose string, crea
 		err = fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
 	}
 	if err != nil {
-		return "", fmt.Errorf("the safety snapshot failed (--safety-snapshot never restores without it): %w", err)
+		return "", wrapSafetyError(err)
 	}
 	return outcome.ID, nil
 }
@@ -251,6 +270,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 	if err != nil {
 		return err
 	}
+	next.KeepsReplacedData = next.SafetySnapshotID != "" && c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks)
 	if err := c.checkSource(ctx, next.Plan); err != nil {
 		return err
 	}
@@ -274,7 +294,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 		}
 		next.SwitchTime = c.GetWallTime()
 		// The update is refused if one more node leaves just before it.
-		if err := c.changeState(previous, next, storedPlacement{Layout: layout, replacedWatches: replacedWatches}); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
+		if err := c.changeState(previous, next, storedPlacement{Layout: layout, ReplacedGeneration: planned.ReplacedGeneration, replacedWatches: replacedWatches}); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
 			return err
 		}
 	}

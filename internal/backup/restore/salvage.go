@@ -21,7 +21,8 @@ type ReplicaState struct {
 	Shard        base.ShardID
 	Node         base.NodeID
 	AppliedIndex uint64
-	// IsLeader is set if a quorum confirmed that the replica leads, so that it has every acknowledged write.
+	// IsLeader is set if a quorum confirmed that the replica leads, so that it has every acknowledged write. In a kept
+	// generation, the fence proves that.
 	IsLeader bool
 }
 
@@ -229,6 +230,11 @@ func (c *Core) HandleLocate(ctx context.Context, generation base.Generation) ([]
 	if err := fault.Inject("restore.member.locate"); err != nil {
 		return nil, err
 	}
+	if kept, isKept, err := findKeptGeneration(c.Member.GetTopology(), generation); err != nil {
+		return nil, err
+	} else if isKept {
+		return c.Storage.ListKeptReplicas(kept)
+	}
 	var mutex sync.Mutex
 	isLeader := map[base.ShardID]bool{}
 	_ = runForEach(ctx, c, c.listLedShards(generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
@@ -263,6 +269,9 @@ func (c *Core) describeReplicas(generation base.Generation) (replicas []ReplicaS
 // HandleSalvage exports the replicas of request once each has applied as much as when it was
 // selected. A node that has restarted since then is behind until it has replayed its log.
 func (c *Core) HandleSalvage(ctx context.Context, request SalvageRequest) ([]byte, error) {
+	if request.Generation < c.Member.GetTopology().Generation { // The replicas of a kept generation do not change.
+		return c.Storage.ExportReplicas(ctx, request)
+	}
 	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {
 		replicas, err := c.describeReplicas(request.Generation)
 		if err != nil {

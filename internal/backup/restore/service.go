@@ -85,6 +85,7 @@ func NewService(config Config) *Service {
 		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, Logger: s.Logger,
 	})
 	s.Transport.HandleStream(copyMethod, s.serveCopy)
+	s.Member.SetErasureGuard(s.keepReplacedGenerations)
 	s.Member.AddStatusSection("restore", func(ctx context.Context, term *cluster.Coordinator) (json.RawMessage, error) {
 		state, err := s.core.GetCoordinator(term).loadState()
 		if running := state.getRunning(); running != nil {

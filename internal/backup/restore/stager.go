@@ -39,8 +39,10 @@ type StageRequest struct {
 	// UsesCheckpoints is that of the Plan. The job then waits for GrantedIDs, the listed ids whose homes are Shards.
 	UsesCheckpoints bool    `json:",omitempty"`
 	GrantedIDs      *IDList `json:",omitempty"`
-	// StatementHash is that of contents.Snapshot.SetStatementHash. It needs base.FeatureRestoreChecks.
-	StatementHash repository.Hash `json:",omitzero"`
+	// StatementHash is that of contents.Snapshot.SetStatementHash. VerifiesCheckpoint is set if the shards start with too few
+	// replicas to repair one. Both need base.FeatureRestoreChecks.
+	StatementHash      repository.Hash `json:",omitzero"`
+	VerifiesCheckpoint bool            `json:",omitempty"`
 }
 
 // StagingCounts measures what a node has staged. KeyCount and UncountedShardCount cover only the shards without a Source.
@@ -81,6 +83,8 @@ type stager struct {
 	revision    int
 	operationID uint64
 	isStopped   bool
+	// verifiesCheckpoint is that of the job's request.
+	verifiesCheckpoint bool
 }
 
 // HandleStage starts staging unless it has started, and reports its progress. It returns when
@@ -107,11 +111,11 @@ func (s *stager) startJob(request StageRequest) (Job, error) {
 		return nil, fmt.Errorf("restore %d has ended", request.OperationID)
 	case request.OperationID == s.operationID && request.Revision < s.revision:
 		return nil, fmt.Errorf("the placement of restore %d has revision %d, expected at least %d", request.OperationID, request.Revision, s.revision)
-	case s.job == nil || request.OperationID != s.operationID || !slices.Equal(request.Shards, s.shards):
+	case s.job == nil || request.OperationID != s.operationID || !slices.Equal(request.Shards, s.shards) || request.VerifiesCheckpoint != s.verifiesCheckpoint:
 		s.cancelJob()
 		s.job = s.Storage.StartStaging(request)
 	}
-	s.operationID, s.revision, s.shards = request.OperationID, request.Revision, request.Shards
+	s.operationID, s.revision, s.shards, s.verifiesCheckpoint = request.OperationID, request.Revision, request.Shards, request.VerifiesCheckpoint
 	return s.job, nil
 }
 

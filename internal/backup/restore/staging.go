@@ -61,9 +61,8 @@ func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
 // missed one could not be told apart from a node that is still writing it after the switch.
 func (c *Coordinator) stageShards(ctx context.Context, operation Operation, planned storedPlacement) (Progress, error) {
 	layout := planned.Layout
-	if err := c.announceStaging(ctx, operation); err != nil {
-		return Progress{}, err
-	}
+	verifiesCheckpoint := operation.UsesCheckpoints && operation.ReplicaCount < minRepairableReplicaCount &&
+		c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks)
 	var mutex sync.Mutex
 	var slotCount int64
 	var progress Progress
@@ -74,6 +73,7 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, plan
 			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: planned.Revision,
 			TransactionChecksum: operation.TransactionChecksum, UsesCheckpoints: operation.UsesCheckpoints, StatementHash: planned.StatementHash,
+			VerifiesCheckpoint: verifiesCheckpoint,
 		}
 		var staged StageResponse
 		err := c.followStaging(ctx, node, request, grants, func(response StageResponse) {

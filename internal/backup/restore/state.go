@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -97,7 +98,7 @@ func readNotice(current *topology.Topology) (result notice, err error) {
 	return result, err
 }
 
-func encodeDocument[Document storedState | storedPlacement | notice | stagingDelays](key string, document Document) system.Put {
+func encodeDocument[Document storedState | storedPlacement | notice | stagingDelays | []KeptGeneration](key string, document Document) system.Put {
 	value, err := json.Marshal(document)
 	if err != nil {
 		panic(fmt.Sprintf("encode document %q: %v", key, err))
@@ -163,6 +164,8 @@ func (c *Coordinator) loadPlacement(key string) (placement storedPlacement, err 
 type stateChange struct {
 	storedState
 	notice notice
+	// kept is the document under keptGenerationsKey.
+	kept   []KeptGeneration
 	update system.Update
 }
 
@@ -186,7 +189,11 @@ func (c *Coordinator) updateState(edit func(*stateChange) error) error {
 	if err != nil {
 		return err
 	}
-	change, previous := stateChange{storedState: state, notice: published}, state.getLast()
+	kept, err := readKeptGenerations(c.term.GetTopology())
+	if err != nil {
+		return err
+	}
+	change, previous := stateChange{storedState: state, notice: published, kept: slices.Clone(kept)}, state.getLast()
 	if c.isMisaligned(state) {
 		change.realignState(c.term.GetTopology())
 	}
@@ -197,6 +204,9 @@ func (c *Coordinator) updateState(edit func(*stateChange) error) error {
 	change.update.Puts = append(change.update.Puts, encodeDocument(stateKey, change.storedState))
 	if change.notice != published {
 		change.update.Puts = append(change.update.Puts, encodeDocument(noticeKey, change.notice))
+	}
+	if !slices.Equal(change.kept, kept) {
+		change.update.Puts = append(change.update.Puts, encodeDocument(keptGenerationsKey, change.kept))
 	}
 	if err := c.term.Update(change.update); err != nil {
 		return err
@@ -228,6 +238,9 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 				change.update.Puts = []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(planned.Layout.Generation)}}
 			}
 			change.putReplacedWatches(planned.replacedWatches, c.term.GetTopology().Documents[ReplacedWatchesKey] != nil)
+			if next.KeepsReplacedData {
+				change.kept = append(change.kept, KeptGeneration{Generation: planned.ReplacedGeneration, OperationID: next.ID, SnapshotID: next.SafetySnapshotID})
+			}
 		case StateRollingBack:
 			change.update.Replacement = &system.Replacement{}
 			if next.IsResumable {

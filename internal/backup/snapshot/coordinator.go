@@ -58,6 +58,9 @@ type coordinator struct {
 	// isPresenceCheckSlow is set if listing the packs of a cut exceeds maxPresenceCheckDuration.
 	isPresenceCheckSlow atomic.Bool
 	damageTimes         damageTimes
+	// verified is replaced, and damagedParent cleared, when a restore begins.
+	verified      atomic.Pointer[verifiedPieces]
+	damagedParent atomic.Pointer[damagedParent]
 	// nodesWithoutIdentity is that of Status. It needs mutex.
 	nodesWithoutIdentity []base.NodeID
 }
@@ -77,6 +80,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	c := &coordinator{Service: s, system: system, stored: stored, requestedScrubs: map[string]*requestedScrub{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	defer c.cancel()
+	c.verified.Store(newVerifiedPieces())
 	topology := system.GetTopology()
 	c.manager = catalog.NewManager(catalog.Config{
 		Node: s.member.id, Term: system.GetTerm(), Seed: s.config.Seed, GetCluster: c.describeCluster,
@@ -102,6 +106,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	go c.followOwnership()
 	go c.scrubSuspectedPaths()
+	go c.verifyParents()
 	go c.restorePartialFlags()
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()
@@ -369,7 +374,7 @@ func (c *coordinator) getStatus() Status {
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
 		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
 		CatchUp: catchUp, NodesWithoutIdentity: nodesWithoutIdentity, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
-	status.EarliestCheckpointTime = c.getEarliestCheckpointTime()
+	status.EarliestCheckpointTime, status.IsVerifyingRestoredCut = c.getEarliestCheckpointTime(), stored.HasUnverifiedParent()
 	if stored.Repository == "" {
 		status.Interval, status.RecoveryInterval = 0, 0
 	}

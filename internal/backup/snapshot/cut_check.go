@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
@@ -68,7 +67,8 @@ func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.
 func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
 	scope := checkScope{duration: pieceCheckDuration, timeout: pieceCheckTimeout}
 	if manifest.Kind == repository.KindSafety && onDamage != nil {
-		scope.afterNumber = c.checkedCutNumber.Swap(0)
+		// Clients are refused meanwhile, and the restore has the earlier uploads read in full.
+		_, scope.afterNumber, _ = repository.ParseID(c.getHeader().Head.Cut.ID) // It is 0 without a cut.
 	}
 	return c.checkObjectsInScope(ctx, store, manifest, scope, onDamage)
 }
@@ -82,26 +82,6 @@ type checkScope struct {
 func (s checkScope) hasPack(pack repository.Pack) bool {
 	_, number, err := repository.ParseID(pack.SnapshotID)
 	return err != nil || number > s.afterNumber
-}
-
-// CheckLatestCut checks the objects on which a safety snapshot will build. If it finds no damage, that snapshot checks
-// only later ones, because clients are refused meanwhile. Its reads take about as long as the wait between two barriers.
-func (s *Service) CheckLatestCut(ctx context.Context) {
-	number, _ := runOnCoordinator(ctx, s, func(c *coordinator) (uint64, error) {
-		header := c.getHeader()
-		store, head, err := c.openStatement(ctx, header.GetTarget(), header.Head)
-		if err != nil || head.Manifest == nil || head.Manifest.Generation != c.system.GetTopology().Generation {
-			return 0, err
-		}
-		startTime, scope := time.Now(), checkScope{duration: barrier.MinHoldInterval / 2, timeout: barrier.MinHoldInterval}
-		err = c.checkObjectsInScope(ctx, store, *head.Manifest, scope, c.resetChains)
-		if err != nil || len(store.ListFailingObjects(startTime)) > 0 {
-			return 0, err
-		}
-		_, number, err := repository.ParseID(head.Manifest.ID)
-		return number, err
-	})
-	s.checkedCutNumber.Store(number)
 }
 
 func (c *coordinator) checkObjectsInScope(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope, onDamage func(map[base.ShardID]bool)) error {
@@ -172,6 +152,9 @@ func (c *coordinator) handleCutDamage(ctx context.Context, store *repository.Rep
 	if onDamage != nil {
 		onDamage(damage.shards)
 	}
+	if len(damage.shards) == 0 {
+		return fmt.Errorf("%s: %w", damage.reason, base.ErrCorrupt)
+	}
 	return fmt.Errorf("%d shards need damaged packs: %s: %w", len(damage.shards), damage.reason, base.ErrCorrupt)
 }
 
@@ -224,7 +207,12 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 		shard base.ShardID
 	}
 	owners, isPartial := map[pieceKey]owner{}, false
+	isAncestor := false
 	addShard := func(shard repository.Shard) error {
+		ownerID := shard.ID
+		if isAncestor {
+			ownerID = repository.ParentShard
+		}
 		for _, piece := range shard.Pieces {
 			if !scope.hasPack(piece.Pack) {
 				continue
@@ -237,7 +225,7 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 				isPartial = true
 				continue
 			}
-			owners[computePieceKey(&piece)] = owner{piece.Pack, shard.ID}
+			owners[computePieceKey(&piece)] = owner{piece.Pack, ownerID}
 			if err := checker.addPiece(checkContext, piece); err != nil {
 				c.checkedShardCount.Store(int64(shard.ID))
 				return err
@@ -246,12 +234,11 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 		return nil
 	}
 	first := base.ShardID(cmp.Or(c.checkedShardCount.Load(), rand.Int64())%int64(manifest.ShardCount) + 1)
-	err = store.VisitShardRange(checkContext, manifest, first, base.ShardID(manifest.ShardCount), addShard)
-	if err == nil && first > 1 {
-		err = store.VisitShardRange(checkContext, manifest, 1, first-1, addShard)
-	}
-	if err == nil {
-		err = store.VisitAncestorChains(checkContext, manifest, addShard)
+	for cut := &manifest; cut != nil && err == nil; cut, isAncestor = cut.Parent, true {
+		err = store.VisitShardRange(checkContext, *cut, first, base.ShardID(manifest.ShardCount), addShard)
+		if err == nil && first > 1 {
+			err = store.VisitShardRange(checkContext, *cut, 1, first-1, addShard)
+		}
 	}
 	if errors.Is(err, errPieceCheckEnded) {
 		isPartial, err = true, nil

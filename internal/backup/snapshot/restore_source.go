@@ -23,6 +23,9 @@ func (s *Service) CheckRestoreSource(ctx context.Context, location, id string, c
 		if !isOwnSource(&stored.Header, location, id) {
 			return struct{}{}, nil
 		}
+		if parent := c.damagedParent.Load(); parent != nil && parent.id == id && stored.Staged.Generation != 0 {
+			return struct{}{}, fmt.Errorf("%s is damaged: %w", id, parent.err)
+		}
 		return struct{}{}, checkCutIntact(&stored, repository.Manifest{ID: id, CutTime: cutTime})
 	})
 	return err

@@ -42,6 +42,20 @@ func (s *Service) ReserveBarrier(ctx context.Context) error {
 	return syncutil.Sleep(ctx, delay)
 }
 
+// CheckUploads fails unless this node can store an object in the cluster's repository.
+func (s *Service) CheckUploads(ctx context.Context) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (struct{}, error) {
+		header := c.getHeader()
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		if header.Head.Number > 0 {
+			ctx = repository.RequireCluster(ctx, header.Series)
+		}
+		return struct{}{}, c.runWithProbe(ctx, header.Repository, func(*repository.Repository, string) error { return nil })
+	})
+	return err
+}
+
 // CreateSafetySnapshot takes a snapshot of the data that a restore replaces. Retention never deletes it.
 func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return s.createInternalSnapshot(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)

@@ -152,6 +152,8 @@ type Status struct {
 	// PointError says why the last attempt failed, or why the repository cannot be written.
 	PointError string           `json:"point_error,omitempty"`
 	CatchUp    *catalog.CatchUp `json:"catch_up,omitempty"`
+	// IsVerifyingRestoredCut is set while new cuts wait for the full read of the cut that a restore has loaded.
+	IsVerifyingRestoredCut bool `json:"is_verifying_restored_cut,omitempty"`
 	// IsDeletionDenied means that nothing expires, because the repository permits no deletion.
 	IsDeletionDenied bool `json:"is_deletion_denied"`
 	// NodesWithoutIdentity lists the nodes that have identities, but none that decrypts the newest cut.

@@ -152,6 +152,8 @@ type pieceChecker struct {
 	scrubBytesPerSecond int64
 	idleNodes           chan base.NodeID
 	calls               sync.WaitGroup
+	// onChecked, unless nil, receives each piece that was read, with its damage or "". It runs with mutex held.
+	onChecked func(piece *repository.Piece, damage string)
 
 	mutex        sync.Mutex
 	damages      map[pieceKey]string
@@ -284,6 +286,9 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 		for index, damage := range damages {
 			if damage != "" {
 				p.damages[computePieceKey(&request.Pieces[index])] = damage
+			}
+			if p.onChecked != nil {
+				p.onChecked(&request.Pieces[index], damage)
 			}
 		}
 	})

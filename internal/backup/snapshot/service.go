@@ -74,8 +74,6 @@ type Service struct {
 	checkedShardCount atomic.Int64
 	// hasPieceCheckTimedOut describes the last such check.
 	hasPieceCheckTimedOut atomic.Bool
-	// checkedCutNumber is the result of CheckLatestCut, until a safety snapshot has used it, or 0.
-	checkedCutNumber atomic.Uint64
 	// pointCheckTime is the getMonotonicTime from which the next recovery point is checked.
 	pointCheckTime atomic.Int64
 	// checkpointReports has the last checkpointReport of each node.

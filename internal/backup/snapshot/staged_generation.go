@@ -24,6 +24,10 @@ type StagedRestore struct {
 // failure of the restore.
 func (s *Service) SetStagedRestore(ctx context.Context, restore StagedRestore) error {
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
+		if restore.Generation != 0 && restore.Generation != c.getHeader().Staged.Generation {
+			c.verified.Store(newVerifiedPieces())
+			c.damagedParent.Store(nil)
+		}
 		if !c.system.GetTopology().ClusterVersion.Supports(base.FeatureRestoredBases) {
 			return catalog.Header{}, nil
 		}

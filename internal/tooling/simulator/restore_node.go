@@ -168,7 +168,16 @@ func (n restoreNode) CreatePoint(ctx context.Context, requestID string, maxAttem
 	return n.runSnapshotRequest(ctx, catalog.InternalRequestPrefix+requestID, maxAttempts)
 }
 
-func (restoreNode) CheckLatestCut(context.Context) {}
+// The simulated cuts have no parent, and their verifications find no damage. Package nodesim runs the real ones.
+func (restoreNode) WaitForParents(context.Context) error                    { return nil }
+func (restoreNode) VerifyLatestCut(context.Context) error                   { return nil }
+func (restoreNode) VerifySafetySnapshot(context.Context, string) error      { return nil }
+func (restoreNode) CheckUploads(context.Context) error                      { return nil }
+func (restoreNode) ReleaseKeptGenerations(func(base.Generation) bool) error { return nil }
+
+func (restoreNode) ListKeptReplicas(restore.KeptGeneration) ([]restore.ReplicaState, error) {
+	return nil, nil
+}
 
 func (n restoreNode) ReserveBarrier(ctx context.Context) error {
 	_, err := n.updateCatalog(ctx, func(m *catalog.Manager) ([]catalog.Action, error) {

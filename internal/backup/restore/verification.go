@@ -1,0 +1,61 @@
+package restore
+
+import (
+	"context"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// verificationWaitDuration, from the start of staging, is how long a restore from checkpoints waits for the full reads of
+// its source and of the cut on which its safety snapshot builds. Those of a large cluster end after the switch.
+const verificationWaitDuration = 3 * time.Second
+
+// verification reads those two cuts while the nodes are staging.
+type verification struct {
+	// deadline ends after verificationWaitDuration.
+	deadline context.Context
+	cancel   func()
+	// latestCutErr is the result of Snapshots.VerifyLatestCut, and is valid once done is closed.
+	done         chan struct{}
+	latestCutErr error
+}
+
+// startVerification follows announceStaging. The caller cancels the result.
+func (c *Coordinator) startVerification(ctx context.Context, operation Operation) *verification {
+	ctx, cancelReads := context.WithCancel(ctx)
+	deadline, cancelDeadline := c.WithTimeout(ctx, verificationWaitDuration)
+	started := &verification{deadline: deadline, cancel: func() { cancelDeadline(); cancelReads() }, done: make(chan struct{})}
+	c.Go(func() {
+		defer close(started.done)
+		if operation.Request.DryRun {
+			return
+		}
+		_ = c.Snapshots.WaitForParents(deadline) // Later cuts wait for the verdict.
+		if operation.needsSafetySnapshot() {
+			started.latestCutErr = c.Snapshots.VerifyLatestCut(ctx)
+		}
+	})
+	return started
+}
+
+// waitForVerification reports whether the chains on which the safety snapshot would build are damaged. It waits for the
+// whole read unless the restore is meant to be fast, and the nodes can keep the replaced data until later.
+func (c *Coordinator) waitForVerification(ctx context.Context, operation Operation, started *verification) (hasDamagedChains bool, err error) {
+	canKeepReplacedData := c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks)
+	if canKeepReplacedData && operation.CheckpointReplicaCount > 0 {
+		_ = c.Wait(started.deadline, started.done)
+		started.cancel()
+	}
+	if err := c.Wait(ctx, started.done); err != nil {
+		return false, err
+	}
+	if repository.IsDamage(started.latestCutErr) {
+		return true, nil
+	}
+	if !canKeepReplacedData && started.latestCutErr != nil {
+		return false, wrapSafetyError(started.latestCutErr)
+	}
+	return false, nil
+}

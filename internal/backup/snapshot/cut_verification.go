@@ -1,0 +1,217 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// A restore has two cuts read in full: its source, on which later cuts build, and its safety snapshot, which becomes the
+// only copy of the replaced data. That does not depend on the settings of the scrub.
+
+const (
+	// PointVerification is the fault point before each full read of a cut.
+	PointVerification = "snapshot.verification"
+
+	verificationRetryInterval = time.Second
+	// The nodes' pacers alone limit a verification. A node that reads less than minVerifiedBytesPerSecond gets no further batch.
+	maxVerifiedBytesPerSecond = 1 << 40
+	minVerifiedBytesPerSecond = 4 << 20
+)
+
+// verifiedPieces has the pieces that were read intact since a restore began. Its cuts share most of theirs.
+type verifiedPieces struct {
+	// permit allows one verification at a time, and guards keys.
+	permit *semaphore.Weighted
+	keys   map[pieceKey]struct{}
+}
+
+// damagedParent is a verdict that the scrub may not have recorded yet.
+type damagedParent struct {
+	id  string
+	err error
+}
+
+func newVerifiedPieces() *verifiedPieces {
+	return &verifiedPieces{permit: semaphore.NewWeighted(1), keys: map[pieceKey]struct{}{}}
+}
+
+// verifyCut has the nodes read each piece of manifest that verified lacks. It asks for a scrub of damaged objects, and
+// then returns an error for which repository.IsDamage is true. Any other error is no verdict.
+func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, manifest repository.Manifest) error {
+	if err := fault.Inject(PointVerification); err != nil {
+		return err
+	}
+	if err := verified.permit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer verified.permit.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	header := c.getHeader()
+	store, err := c.openRepository(ctx, header.Repository)
+	if err != nil {
+		return err
+	}
+	var damage cutDamage
+	var intactKeys []pieceKey
+	checker := c.newPieceChecker(&header, true)
+	checker.batch.BytesPerSecond, checker.scrubBytesPerSecond = maxVerifiedBytesPerSecond, minVerifiedBytesPerSecond
+	checker.onChecked = func(piece *repository.Piece, reason string) {
+		if reason == "" {
+			intactKeys = append(intactKeys, computePieceKey(piece))
+		} else {
+			damage.addPack(piece.Pack, reason)
+		}
+	}
+	err = store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) (err error) {
+		for index := 0; index < len(shard.Pieces) && err == nil; index++ {
+			if _, isVerified := verified.keys[computePieceKey(&shard.Pieces[index])]; !isVerified {
+				err = checker.addPiece(ctx, shard.Pieces[index])
+			}
+		}
+		return err
+	})
+	err = cmp.Or(err, checker.waitForBatches(ctx))
+	for _, key := range intactKeys {
+		verified.keys[key] = struct{}{}
+	}
+	if damage.paths == nil && !repository.IsDamage(err) {
+		return cmp.Or(err, ctx.Err())
+	}
+	// The damage must reach the catalog even if the caller has stopped waiting.
+	reportContext, cancelReport := context.WithTimeout(c.ctx, damageReportTimeout)
+	defer cancelReport()
+	return c.handleCutDamage(reportContext, store, damage, err, nil)
+}
+
+// verifyParents reads each restored cut on which later cuts would build. It returns when the term ends.
+func (c *coordinator) verifyParents() {
+	var parent *repository.Manifest
+	var generation base.Generation
+	for c.ctx.Err() == nil && c.waitUntil(c.ctx, func() bool {
+		parent, generation = new(c.manager.GetHeader()).GetUnverifiedParent()
+		return parent != nil
+	}) == nil {
+		c.verifyParent(*parent, generation)
+	}
+}
+
+// verifyParent records a verdict, unless a read fails or the parent is no longer the next to verify.
+func (c *coordinator) verifyParent(parent repository.Manifest, generation base.Generation) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = c.waitUntil(ctx, func() bool {
+			_, nextGeneration := new(c.manager.GetHeader()).GetUnverifiedParent()
+			return nextGeneration != generation
+		})
+	}()
+	err := c.verifyCut(ctx, c.verified.Load(), parent)
+	isDamaged := repository.IsDamage(err)
+	if isDamaged {
+		c.damagedParent.Store(&damagedParent{parent.ID, err})
+		c.config.Logger.Error("the source of a restore is damaged, and no cut will build on it", "snapshot", parent.ID, "error", err)
+	}
+	if err == nil || isDamaged {
+		_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+			return c.manager.RecordParentVerification(now, generation, !isDamaged), nil
+		})
+	}
+	if err != nil && ctx.Err() == nil {
+		c.logFailure("cannot read the restored cut, so no later cut can build on it yet", err)
+		_ = syncutil.Sleep(ctx, verificationRetryInterval)
+	}
+}
+
+// The remaining methods work only on the coordinator.
+
+// WaitForParents returns once each restored cut on which later cuts would build has a verdict.
+func (s *Service) WaitForParents(ctx context.Context) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (struct{}, error) {
+		return struct{}{}, c.waitUntil(ctx, func() bool {
+			parent, _ := new(c.manager.GetHeader()).GetUnverifiedParent()
+			return parent == nil
+		})
+	})
+	return err
+}
+
+// VerifyLatestCut reads the cut on which a safety snapshot will build. After an error for which repository.IsDamage is
+// true, the next cut has new bases for the damaged shards.
+func (s *Service) VerifyLatestCut(ctx context.Context) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (struct{}, error) {
+		header := c.getHeader()
+		store, head, err := c.openStatement(ctx, header.GetTarget(), header.Head)
+		if err != nil || head.Manifest == nil || head.Manifest.Generation != c.system.GetTopology().Generation {
+			return struct{}{}, err
+		}
+		// The listings find a lost pack even if the restore does not wait for the reads.
+		missing, _, err := findMissingPacksInTime(ctx, store, *head.Manifest, checkScope{}, maxPresenceCheckDuration)
+		missingErr := c.handleCutDamage(ctx, store, missing, err, nil)
+		return struct{}{}, errors.Join(missingErr, c.verifyCut(ctx, c.verified.Load(), *head.Manifest))
+	})
+	return err
+}
+
+// VerifySafetySnapshot reads the snapshot id in full. It returns nil if that is intact, or if a user has deleted it. An error
+// for which repository.IsDamage is true means that this cluster cannot restore it. Any other error is no verdict.
+func (s *Service) VerifySafetySnapshot(ctx context.Context, id string) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (struct{}, error) {
+		verified := c.verified.Load()
+		err := c.verifySnapshot(ctx, verified, id)
+		if err == nil {
+			c.verified.CompareAndSwap(verified, newVerifiedPieces()) // The keys of a large cut take much memory.
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPieces, id string) error {
+	stored := c.getCatalog()
+	if !strings.HasPrefix(id, stored.Series+"-") {
+		return fmt.Errorf("the cluster has left the series of %s: %w", id, repository.ErrNotFound)
+	}
+	snapshot, isListed := stored.FindSnapshot(id)
+	if !isListed {
+		return nil
+	}
+	store, err := c.openRepository(ctx, stored.Repository)
+	if err != nil {
+		return err
+	}
+	manifest, err := store.ReadFailedManifest(ctx, id)
+	if err == nil && manifest.GetLink() != snapshot.Link {
+		err = fmt.Errorf("snapshots/%s.manifest has been replaced: %w", id, base.ErrCorrupt)
+	}
+	if repository.IsDamage(err) {
+		err = c.handleCutDamage(ctx, store, cutDamage{}, err, nil)
+	} else if err == nil {
+		err = c.verifyCut(ctx, verified, manifest)
+	}
+	current := c.getCatalog()
+	switch latest, isListed := current.FindSnapshot(id); {
+	case current.Series != stored.Series:
+		return fmt.Errorf("the series has changed during the verification of %s", id)
+	case !isListed:
+		return nil
+	case err == nil && latest.HasLostData():
+		return fmt.Errorf("the scrub has found damage in %s: %w", id, base.ErrCorrupt)
+	default:
+		return err
+	}
+}

@@ -37,10 +37,12 @@ func getLastCheckpointNumber(node *devcluster.Node) (lastNumber int) {
 }
 
 // waitForNewCheckpoints returns once each node has a checkpoint whose flush began after the call.
-func (c testCluster) waitForNewCheckpoints() {
+func (c testCluster) waitForNewCheckpoints() { c.waitForCheckpointsOf(c.Nodes()) }
+
+func (c testCluster) waitForCheckpointsOf(nodes []*devcluster.Node) {
 	c.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "6s")
 	previousNumbers := map[*devcluster.Node]int{}
-	for _, node := range c.listOtherNodes(nil) {
+	for _, node := range nodes {
 		previousNumbers[node] = getLastCheckpointNumber(node)
 	}
 	clustertest.WaitUntil(c.t, func() error {

@@ -1,15 +1,18 @@
 package restore_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
@@ -24,7 +27,7 @@ func flipBit(path string) {
 // startWithCheckpoints returns a snapshot with the bases of mebibytes, and one that follows a checkpoint of each node.
 func startWithCheckpoints(t *testing.T, nodeCount, mebibytes int) (cluster testCluster, baseID, snapshotID string) {
 	t.Parallel()
-	cluster = startCluster(t, nodeCount, 2)
+	cluster = startCluster(t, nodeCount, 1)
 	cluster.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
 	cluster.MustRunAdmin("snapshot", "settings", "--scrub-interval", "0")
 	cluster.writeLargeValues(mebibytes)
@@ -112,17 +115,21 @@ func TestCutsWaitForTheFullReadOfARestoredCutAndDoNotShareItsDamage(t *testing.T
 		t.Errorf("key count = %d, expected 32", count)
 	}
 	cluster.waitUntilUnlisted(id)
-	cluster.expectRefusal("FAILED", "@"+operation.CutTime.Format("2006-01-02T15:04:05.999999999Z07:00"), "--replace")
+	cluster.expectRefusal("FAILED", id, "--replace")
 }
 
 func TestDamageThatAStagingNodeWorksAroundReachesTheCatalog(t *testing.T) {
-	cluster, _, _ := startWithCheckpoints(t, 1, 8)
-	cluster.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "48h")
-	// The node's last checkpoint from before this increment serves the cut, and the earlier chain is shorter than its base.
-	cluster.Must(cluster.NewClient().Set(t.Context(), "key", "value", 0).Err())
-	id := cluster.MustCreateSnapshot().ID
-	packs, err := filepath.Glob(filepath.Join(cluster.Repository, "data", id, "n*"))
+	cluster, _, _ := startWithCheckpoints(t, 3, 2)
+	// Only the last replica has a checkpoint from before the increment. It can also copy the shard from the first.
+	outdated := slices.MaxFunc(cluster.Nodes(), func(a, b *devcluster.Node) int { return cmp.Compare(a.ID(), b.ID()) })
+	outdated.Kill()
+	cluster.writeKeys(snapshotValue)
+	packs, err := filepath.Glob(filepath.Join(cluster.Repository, "data", cluster.MustCreateSnapshot().ID, "n*"))
 	cluster.Must(err)
+	cluster.waitForCheckpointsOf(cluster.listOtherNodes(outdated))
+	id := cluster.MustCreateSnapshot().ID
+	cluster.Must(outdated.Restart())
+	cluster.MustBecomeHealthy()
 	for _, path := range packs {
 		contents, err := os.ReadFile(path)
 		cluster.Must(err)
@@ -130,9 +137,7 @@ func TestDamageThatAStagingNodeWorksAroundReachesTheCatalog(t *testing.T) {
 		cluster.Must(os.WriteFile(path, make([]byte, len(contents)), 0o600))
 	}
 	cluster.setVerificationFault(true)
-	if _, err := cluster.runRestore(id, "--replace"); err == nil {
-		t.Errorf("the damaged snapshot %s was restored", id)
-	}
+	cluster.expectRefusal("FAILED", id, "--replace")
 	cluster.waitUntilUnlisted(id)
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -239,5 +240,30 @@ func TestSkippedTermsMakeACheckpointDueWithoutAWrite(t *testing.T) {
 		if isDue := backlog.isDue(time.Hour); isDue != (termGap > maxTermGap) {
 			t.Errorf("isDue = %t after %d terms, expected %t", isDue, termGap, !isDue)
 		}
+	}
+}
+
+func TestScrubOfACloneFindsDamageAgainAfterARestart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	engine := mustOpenEngine(t, directory, Options{})
+	value := make([]byte, 64<<10)
+	_, _ = rand.Read(value) // It never returns an error.
+	requireNoError(t, writeRange(mustOpenGroup(t, engine, base.NewGroupID(1, 1)), 200, 300, value))
+	requireNoError(t, errors.Join(cloneTwoShards(engine, mustCreateCheckpoint(t, engine)), engine.Close()))
+	for _, path := range listFiles(directory, generationDirectory+"/*/*.sst") {
+		contents, err := os.ReadFile(path)
+		requireNoError(t, err)
+		if len(contents) > 10*len(value) {
+			contents[len(contents)/2] ^= 1
+		}
+		requireNoError(t, os.WriteFile(path, contents, 0o600))
+	}
+	for range 2 {
+		engine = mustOpenEngine(t, directory, Options{})
+		requireNoError(t, engine.findGroup(base.NewGroupID(2, 1)).GetDamage())
+		engine.SetCheckpointPolicy(CheckpointPolicy{Generation: 2})
+		testkit.WaitUntil(t, "the damage is found", func() bool { return engine.findGroup(base.NewGroupID(2, 1)).GetDamage() != nil })
+		requireNoError(t, engine.Close())
 	}
 }

@@ -124,6 +124,12 @@ func (e *Engine) hasDamagedFile(space keyspace) bool {
 	return slices.ContainsFunc(e.damage.ranges, func(spaces keyspaceRange) bool { return spaces.contains(space) })
 }
 
+func (e *Engine) hasDamageInDatabase(number databaseNumber) bool {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	return slices.ContainsFunc(e.damage.ranges, func(spaces keyspaceRange) bool { return spaces.first.getDatabase() == number })
+}
+
 // findDamagedRange returns the keyspaces that share a damaged file with space, and space itself.
 func (e *Engine) findDamagedRange(space keyspace) keyspaceRange {
 	e.damage.mutex.Lock()

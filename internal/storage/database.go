@@ -41,6 +41,8 @@ type database struct {
 	compactionScheduler pebbleutil.CompactionScheduler
 	blockSizer          pebbleutil.CompactionBlockSizer
 	isOpen              atomic.Bool
+	// isScrubbed belongs to scrubClones.
+	isScrubbed bool
 	// references counts the owner, the snapshots and the calls in progress. The last one deletes the database.
 	references syncutil.ReferenceCount
 }

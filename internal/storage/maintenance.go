@@ -32,6 +32,7 @@ func (e *Engine) startMaintenance() {
 	e.repeatTask(maintenanceInterval, func() error { return errors.Join(e.isolateSharedDamage(), e.exciseDeletedKeyspaces()) })
 	e.repeatTask(maintenanceInterval, e.growReserveFile)
 	e.repeatTask(maintenanceInterval, (&checkpointScheduler{store: &e.checkpoints}).runStep)
+	e.repeatTask(2*maintenanceInterval, e.scrubClones)
 	e.repeatTask(2*maintenanceInterval, e.flushIfNearlyFull)
 	e.repeatTask(probeInterval, e.disk.probeDisk)
 	e.repeatTask(2*maintenanceInterval, (&spaceReclaimer{engine: e}).reclaimSpace)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +17,9 @@ import (
 
 // DefaultScrubInterval is the value of Options.ScrubInterval that a server uses by default.
 const DefaultScrubInterval = 7 * 24 * time.Hour
+
+// scrubbedMarkerName is an empty file in the directory of a clone that scrubClones has finished.
+const scrubbedMarkerName = "scrubbed"
 
 // scrubber verifies each sstable once in every Options.ScrubInterval, at an offset that follows from the file's
 // number. The work is thus even, and a restart needs no stored position.
@@ -36,7 +40,9 @@ func (s *scrubber) scrubDueFiles() error {
 	s.lastTime = time.Now()
 	var errs []error
 	for d := range s.engine.yieldDatabases {
-		errs = append(errs, d.scrubDueFiles(start, s.lastTime))
+		errs = append(errs, d.scrubFiles(func(fileNumber uint64) bool {
+			return isScrubDue(fileNumber, s.engine.options.ScrubInterval, start, s.lastTime)
+		}))
 	}
 	return errors.Join(append(errs, s.engine.checkpoints.scrubDueFiles(start, s.lastTime))...)
 }
@@ -59,12 +65,41 @@ func (s *checkpointStore) scrubDueFiles(start, end time.Time) (err error) {
 	return err
 }
 
-func (d *database) scrubDueFiles(start, end time.Time) error {
+// scrubClones verifies all sstables of each live clone once, because a restore has not read them. A restart repeats an unfinished pass.
+func (e *Engine) scrubClones() error {
+	fileSystem, policy := e.options.FileSystem, e.checkpoints.policy.Load()
+	for d := range e.yieldDatabases {
+		if d == e.root || policy == nil || d.generation != policy.Generation {
+			continue
+		}
+		markerPath := fileSystem.PathJoin(d.directory, scrubbedMarkerName)
+		if _, err := fileSystem.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if !d.isScrubbed {
+			if err := d.scrubFiles(func(uint64) bool { return true }); err != nil || e.lifetime.Err() != nil {
+				return err
+			}
+			d.isScrubbed = true
+		}
+		// Damage is recorded only in memory, so the pass counts once the repair has ended.
+		if !e.hasDamageInDatabase(d.number) {
+			e.createEmptyFile(markerPath)
+		}
+	}
+	return nil
+}
+
+func (d *database) scrubFiles(isSelected func(fileNumber uint64) bool) error {
 	e := d.engine
 	levels, err := d.SSTables()
 	for _, files := range levels {
 		for _, file := range files {
-			if e.lifetime.Err() == nil && isScrubDue(uint64(file.BackingSSTNum), e.options.ScrubInterval, start, end) {
+			// The scrub's reference keeps the files of a replaced database on the disk.
+			if e.lifetime.Err() != nil || !slices.Contains(e.listDatabases(), d) {
+				return err
+			}
+			if isSelected(uint64(file.BackingSSTNum)) {
 				err = cmp.Or(d.scrubFile(&file), err)
 			}
 		}

@@ -71,14 +71,8 @@ func (j *stagingJob) GetStatus() (response StageResponse, err error) {
 	defer j.mutex.Unlock()
 	response.FinishedShards = j.finishedShards
 	response.StagingCounts, response.IsWaiting = j.counts, j.activeCount == 0 && j.waitingCount > 0
-	version := j.service.Member.GetTopology().ClusterVersion
-	if !version.Supports(base.FeatureCheckpoints) {
-		response.ReadBytes = 0
-	}
-	if version.Supports(base.FeatureRestoreChecks) {
-		response.DamagedPaths = j.damagedPaths
-	}
-	return response, nil
+	response.DamagedPaths = j.damagedPaths
+	return response.limitToVersion(j.service.Member.GetTopology().ClusterVersion), nil
 }
 
 // Cancel implements Job.

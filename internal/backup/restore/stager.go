@@ -72,6 +72,17 @@ type StageResponse struct {
 	UsableBytes int64                  `json:",omitempty"`
 }
 
+// limitToVersion returns r without the fields that every job fills, and that a coordinator at version may reject.
+func (r StageResponse) limitToVersion(version base.ClusterVersion) StageResponse {
+	if !version.Supports(base.FeatureCheckpoints) {
+		r.ReadBytes = 0
+	}
+	if !version.Supports(base.FeatureRestoreChecks) {
+		r.DamagedPaths = nil
+	}
+	return r
+}
+
 // stager runs at most one Job on its node.
 type stager struct {
 	Environment

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -98,7 +99,7 @@ func (j *stagingJob) run(ctx context.Context) error {
 	var snapshot *contents.Snapshot
 	if err := j.retryRead(ctx, 0, func() (err error) {
 		snapshot, err = contents.OpenLink(ctx, source.WithReaderCaches(j.service.MemoryBytes/4), repository.Link{ID: j.request.SnapshotID, Hash: j.request.ManifestHash})
-		return markTransientError(err)
+		return markTransientError(cmp.Or(err, fault.Inject("restore.member.open")))
 	}); err != nil {
 		return fmt.Errorf("read repository %s: %w", j.request.Repository, err)
 	}

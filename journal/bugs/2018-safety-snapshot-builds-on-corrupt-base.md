@@ -11,4 +11,6 @@ until the safety snapshot itself has been read. If it is damaged, those files be
 
 **Test.** `TestRestoreUploadsNewBasesBeforeItsSafetySnapshotIfTheChainsAreDamaged`, `TestReplacedDataIsUploadedAgainIfItsSafetySnapshotIsDamaged`, `TestKeptGenerationOutlastsItsGroupsAndARestartUntilItIsReleased`.
 
+**Failed attempt.** At first the scrub judged the damaged pack at its configured rate. At the lowest one, all three attempts of the next cut timed out, and the restore failed. The scrub of a few suspected objects is now only paced.
+
 **Still open.** An ordinary cut can build on corruption that nothing has read yet (`TestLimitSnapshotBuildsOnCorruptionBeyondItsCheck`). The replicas then still have the data.

@@ -128,6 +128,9 @@ func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport,
 	header := c.getHeader()
 	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
 		previousKeys: map[int][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
+	if count := len(scope.suspectedPaths); count > 0 && count < catalog.MaxSuspectedPathCount {
+		s.checker.batch.BytesPerSecond = maxVerifiedBytesPerSecond // Cuts and restores wait for the verdict on these few objects.
+	}
 	for _, snapshot := range c.getCatalog().Snapshots {
 		s.isChecked[snapshot.ID] = snapshot.Number <= scope.checkedNumber
 	}

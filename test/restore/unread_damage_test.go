@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -119,25 +121,31 @@ func TestCutsWaitForTheFullReadOfARestoredCutAndDoNotShareItsDamage(t *testing.T
 }
 
 func TestDamageThatAStagingNodeWorksAroundReachesTheCatalog(t *testing.T) {
-	cluster, _, _ := startWithCheckpoints(t, 3, 2)
+	cluster, baseID, _ := startWithCheckpoints(t, 3, 2)
 	// Only the last replica has a checkpoint from before the increment. It can also copy the shard from the first.
 	outdated := slices.MaxFunc(cluster.Nodes(), func(a, b *devcluster.Node) int { return cmp.Compare(a.ID(), b.ID()) })
 	outdated.Kill()
 	cluster.writeKeys(snapshotValue)
-	packs, err := filepath.Glob(filepath.Join(cluster.Repository, "data", cluster.MustCreateSnapshot().ID, "n*"))
-	cluster.Must(err)
+	cluster.MustCreateSnapshot()
 	cluster.waitForCheckpointsOf(cluster.listOtherNodes(outdated))
 	id := cluster.MustCreateSnapshot().ID
 	cluster.Must(outdated.Restart())
 	cluster.MustBecomeHealthy()
-	for _, path := range packs {
-		contents, err := os.ReadFile(path)
-		cluster.Must(err)
-		cluster.Must(os.Remove(path))
-		cluster.Must(os.WriteFile(path, make([]byte, len(contents)), 0o600))
+	store, err := repository.Open(t.Context(), cluster.Repository, repository.Options{})
+	cluster.Must(err)
+	defer func() { _ = store.Close() }()
+	manifest, err := store.ReadManifest(t.Context(), id)
+	cluster.Must(err)
+	shard, err := store.ReadShard(t.Context(), manifest, 1)
+	cluster.Must(err)
+	increment := slices.MaxFunc(shard.Pieces[1:], func(a, b repository.Piece) int { return cmp.Compare(a.RecordCount, b.RecordCount) }).Pack
+	if increment.SnapshotID == baseID {
+		t.Fatalf("pieces = %+v, expected an increment in a pack of its own", shard.Pieces)
 	}
+	path := filepath.Join(cluster.Repository, increment.GetPath())
+	cluster.Must(errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, increment.Size), 0o600)))
 	cluster.setVerificationFault(true)
-	cluster.expectRefusal("FAILED", id, "--replace")
+	cluster.expectRefusal("keeps its previous contents", id, "--replace")
 	cluster.waitUntilUnlisted(id)
 }
 

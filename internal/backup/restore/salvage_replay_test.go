@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
@@ -44,6 +45,8 @@ func (n *replayingNode) ExportReplicas(context.Context, SalvageRequest) ([]byte,
 type firstMember struct{ Member }
 
 func (firstMember) GetID() base.NodeID { return 1 }
+
+func (firstMember) GetTopology() *topology.Topology { return &topology.Topology{Generation: 1} }
 
 func TestRestartedSalvageSourceIsExportedOnlyAtItsSelectedIndex(t *testing.T) {
 	const selectedIndex = 5

@@ -60,6 +60,7 @@ type Config struct {
 	DataDirectory string
 	Transport     *transport.Transport
 	Dial          func(ctx context.Context, network, address string) (net.Conn, error)
+	Listen        func(network, address string) (net.Listener, error)
 	Admin         *admin.Server
 	CopyMarker    *CopyMarker
 	Restores      *restore.Service

@@ -3,12 +3,13 @@ package recovery
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -17,30 +18,33 @@ import (
 
 const connectTimeout = time.Second
 
-// listSilentNodes returns those of ids that may be running, because one of their addresses does not refuse connections.
+// listSilentNodes returns those of ids that may be running.
 func (s *Service) listSilentNodes(ctx context.Context, current *topology.Topology, ids []base.NodeID) []base.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	mayHaveListener := func(address string) bool {
-		connection, err := s.Dial(ctx, "tcp", address)
-		if err == nil {
-			_ = connection.Close()
-		}
-		return !errors.Is(err, syscall.ECONNREFUSED)
+	mayHaveListener := func(address string) bool { return !s.isAddressUnused(ctx, address) }
+	return syncutil.FilterConcurrently(ids, func(id base.NodeID) bool {
+		node := current.GetNode(id)
+		return node != nil && node.Mode != topology.ModeLost && slices.ContainsFunc([]string{node.PeerAddress, node.ClientAddress, node.AdminAddress}, mayHaveListener)
+	})
+}
+
+// isAddressUnused reports whether no process listens at address. A refused connection does not prove that, because a firewall
+// can send the refusal. Only the kernel that owns the address can, by letting this process bind it.
+func (s *Service) isAddressUnused(ctx context.Context, address string) bool {
+	if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
+		return false
 	}
-	silentIDs := make([]base.NodeID, len(ids))
-	var probes sync.WaitGroup
-	for index, id := range ids {
-		if node := current.GetNode(id); node != nil && node.Mode != topology.ModeLost {
-			probes.Go(func() {
-				if slices.ContainsFunc([]string{node.PeerAddress, node.ClientAddress, node.AdminAddress}, mayHaveListener) {
-					silentIDs[index] = id
-				}
-			})
-		}
+	// A port that is forwarded to a container accepts connections without being bound.
+	connection, err := s.Dial(ctx, "tcp", address)
+	if err == nil {
+		_ = connection.Close()
 	}
-	probes.Wait()
-	return slices.DeleteFunc(silentIDs, func(id base.NodeID) bool { return id == 0 })
+	if !errors.Is(err, syscall.ECONNREFUSED) {
+		return false
+	}
+	listener, err := s.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }
 
 // ListUnnamedNodes returns those of r.SilentNodes that stoppedNodes lacks.

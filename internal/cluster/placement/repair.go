@@ -24,13 +24,19 @@ func (p *planner) mustEvict(node *nodeLoad) bool {
 
 // getExpectedCount returns the number of replicas that the group should have.
 func (p *planner) getExpectedCount(shard base.ShardID) int {
-	switch {
-	case shard != topology.SystemShard:
+	if shard != topology.SystemShard {
 		return p.editor.ReplicationFactor
-	case len(p.receivers) == 2 && p.editor.GetShard(shard).RecoveredReplica != 0:
+	}
+	nodeCount := len(p.receivers)
+	for _, voter := range p.targets[shard] {
+		if voter.Mode == topology.ModeLeadersDrained && voter.IsWorking() {
+			nodeCount++ // It receives no replica, but keeps this one.
+		}
+	}
+	if nodeCount == 2 && p.editor.GetShard(shard).RecoveredReplica != 0 {
 		return 2 // Either survivor of a recovery must be able to survive the next one.
 	}
-	return computeVoterCount(len(p.receivers))
+	return computeVoterCount(nodeCount)
 }
 
 // listRepairs returns the groups that may need a repair. Adjacent shards have the same leader, so

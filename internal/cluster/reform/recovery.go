@@ -100,7 +100,13 @@ type reformRequest struct {
 	Topology []byte
 	Plan     RecoveryPlan
 	// MayTakeIncarnation lets the re-formed group fence the lost nodes, even if they renew the incarnation meanwhile.
-	MayTakeIncarnation bool
+	MayTakeIncarnation bool `json:",omitempty"`
+}
+
+// newReformRequest leaves out the fields that the release of the node of plan would reject.
+func newReformRequest(current *topology.Topology, plan RecoveryPlan, hasHeldIncarnation bool) reformRequest {
+	receiver := current.GetNode(plan.Shards[0].Node)
+	return reformRequest{current.EncodeDelta(0), plan, hasHeldIncarnation && receiver != nil && receiver.MaxClusterVersion.Supports(base.FeatureIncarnations)}
 }
 
 func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVersion uint64) (inventory, error) {
@@ -187,7 +193,7 @@ func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topol
 	}
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()
-	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, reformRequest{current.EncodeDelta(0), plan, s.Witness.HasHeldIncarnation(current)})
+	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, newReformRequest(current, plan, s.Witness.HasHeldIncarnation(current)))
 	return err
 }
 

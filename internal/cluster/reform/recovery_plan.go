@@ -144,12 +144,10 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 		return RecoveryPlan{}, err
 	}
 	survivors := make([][]ReplicaLog, current.GetShardCount()+1)
-	var receivers, absentMembers []base.NodeID
+	var absentMembers []base.NodeID
+	receivers := listReceivers(current, logs)
 	for _, node := range current.Nodes {
 		nodeLogs, isResponsive := logs[node.ID]
-		if isResponsive && node.Mode == topology.ModeActive && !node.IsFaulty {
-			receivers = append(receivers, node.ID)
-		}
 		if !isResponsive && node.Mode != topology.ModeLost {
 			absentMembers = append(absentMembers, node.ID)
 		}
@@ -196,6 +194,19 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 	slices.Sort(plan.LostNodes)
 	plan.LostNodes = slices.Compact(plan.LostNodes)
 	return plan, nil
+}
+
+// listReceivers returns the responsive nodes that load shards from a cut. Drained nodes do so if there is no other, because
+// undraining one needs the coordinator, which may be lost too.
+func listReceivers(current *topology.Topology, logs map[base.NodeID][]ReplicaLog) (receivers []base.NodeID) {
+	for mode := topology.ModeActive; mode < topology.ModeReplaced && len(receivers) == 0; mode++ {
+		for _, node := range current.Nodes {
+			if _, isResponsive := logs[node.ID]; isResponsive && node.Mode == mode && !node.IsFaulty {
+				receivers = append(receivers, node.ID)
+			}
+		}
+	}
+	return receivers
 }
 
 func (l ReplicaLog) getPosition() LogPosition { return LogPosition{l.LastTerm, l.LastIndex} }

@@ -157,3 +157,19 @@ func TestShardIsLostIfAllItsReplicasAwaitAState(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainedSurvivorLoadsACutIfNoOtherNodeCan(t *testing.T) {
+	for _, mode := range []topology.Mode{topology.ModeLeadersDrained, topology.ModeDrained, topology.ModeRemoving} {
+		editor := placementtest.NewTopology(5).Edit()
+		editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{3, 4, 5}}})
+		editor.UpdateNode(1, func(node *topology.Node) { node.Mode = mode })
+		logs := map[base.NodeID][]ReplicaLog{}
+		for _, node := range []base.NodeID{1, 2} {
+			logs[node] = []ReplicaLog{{Group: base.SystemGroup, IsActive: true}}
+			plan, err := PlanRecovery(editor.Topology, logs, Backup{ID: "point", Positions: map[base.ShardID]LogPosition{1: {1, 9}}}, time.Time{})
+			if err != nil || len(plan.Shards) != 1 || plan.Shards[0].Node != node {
+				t.Errorf("mode %v: plan = %+v, %v; expected node %d to load shard 1", mode, plan, err, node)
+			}
+		}
+	}
+}

@@ -23,7 +23,7 @@ func (n *Node) startRestores() *recovery.Service {
 	})
 	n.Go(service.Run)
 	return recovery.Register(recovery.Config{
-		Member: n.Member, Host: n.Host, Engine: n.Engine, FileSystem: n.Environment.FileSystem, DataDirectory: n.Config.DataDirectory, Transport: n.Transport, Dial: n.Environment.Dial, Admin: n.Admin,
+		Member: n.Member, Host: n.Host, Engine: n.Engine, FileSystem: n.Environment.FileSystem, DataDirectory: n.Config.DataDirectory, Transport: n.Transport, Dial: n.Environment.Dial, Listen: n.Environment.Listen, Admin: n.Admin,
 		CopyMarker: n.CopyMarker, IsRestarted: n.Host.GetLogSequence() != 0, Restores: service, Snapshots: n.Snapshots, Store: n.Store, Transactions: n.Transactions, MemoryBytes: n.Config.MemoryBytes, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
 	})
 }

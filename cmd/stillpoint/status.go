@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -31,7 +32,14 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		status, err := health.StatusRoute.Call(command.Context(), client, admin.Empty{})
+		route := health.StatusRoute
+		if *mustBeHealthy {
+			route = health.CheckRoute
+		}
+		status, err := route.Call(command.Context(), client, admin.Empty{})
+		if errors.Is(err, admin.ErrNotFound) { // Releases up to 0.3.0 lack health.CheckRoute.
+			status, err = health.StatusRoute.Call(command.Context(), client, admin.Empty{})
+		}
 		if err != nil {
 			return err
 		}
@@ -87,6 +95,10 @@ func describeHealth(status health.Status) string {
 	switch {
 	case status.UnavailableShardCount > 0:
 		return fmt.Sprintf("%d shards are unavailable", status.UnavailableShardCount)
+	case len(status.SilentNodes) > 0:
+		return fmt.Sprintf("nodes %v do not answer", status.SilentNodes)
+	case status.UncheckedShardCount > 0:
+		return fmt.Sprintf("%d shards refuse clients until their transactions are checked", status.UncheckedShardCount)
 	case status.RefusingShardCount > 0:
 		return fmt.Sprintf("transactions are partial, so %d shards refuse clients; %s", status.RefusingShardCount, refusalAdvice)
 	case status.HasPartialTransactions:

@@ -10,6 +10,9 @@ const (
 	// total in manifests and the state PARTIAL.
 	FeatureTransactionChecksum Feature = 4
 
+	// FeatureReusedIDs is the redo step that replaces the record of an id's earlier use, and keeps that use in the checksum.
+	FeatureReusedIDs Feature = 5
+
 	// FeatureFollowerQueries is the answer to a read's probe by followers, or by the transaction coordinator alone.
 	FeatureFollowerQueries Feature = 4
 

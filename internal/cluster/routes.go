@@ -31,7 +31,7 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 		result, err = m.joiner.Initialize(ctx, request)
 		return result, convertError(err)
 	})
-	handleRoute(m, server, health.StatusRoute, func(ctx context.Context, c *Coordinator, _ admin.Empty) (status health.Status, err error) {
+	getStatus := func(ctx context.Context, c *Coordinator, _ admin.Empty) (status health.Status, err error) {
 		status = c.GetStatus()
 		status.Sections = make(map[string]json.RawMessage)
 		for name, section := range m.statusSections {
@@ -44,6 +44,12 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 			}
 		}
 		return status, c.Confirm()
+	}
+	handleRoute(m, server, health.StatusRoute, getStatus)
+	handleRoute(m, server, health.CheckRoute, func(ctx context.Context, c *Coordinator, request admin.Empty) (health.Status, error) {
+		status, err := getStatus(ctx, c, request)
+		c.ProbeNodes(ctx, &status)
+		return status, err
 	})
 	handleRoute(m, server, health.ListShardsRoute, func(_ context.Context, c *Coordinator, _ admin.Empty) ([]health.ShardStatus, error) {
 		return c.ListShards(), c.Confirm()

@@ -19,6 +19,8 @@ import (
 type unalignedCopies struct {
 	rollback
 	laterNode *devcluster.Node
+	// unrelatedNode has none of keys.
+	unrelatedNode *devcluster.Node
 	// keys has one of laterNode first.
 	keys []string
 }
@@ -30,6 +32,7 @@ func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
 	u := unalignedCopies{rollback: rollback{Cluster: c, t: t}}
 	u.laterNode = c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(voters, node.ID()) })]
 	u.keys = []string{findHashTag(c, u.laterNode.ID()), findHashTag(c, voters[0])}
+	u.unrelatedNode = c.FindNode(voters[2])
 	u.copyAroundTransaction(value)
 	return u
 }
@@ -63,6 +66,32 @@ func (u unalignedCopies) startFromUnrecordedVolumes() (report recovery.Report) {
 // deleteRecords leaves no sign in the repository that the nodes have run on after the copies.
 func (u unalignedCopies) deleteRecords() {
 	u.Must(os.RemoveAll(filepath.Join(u.Repository, "witness")))
+}
+
+// acceptPartialTransaction checks that no client can read both keys until the operator lets the shards serve.
+func (u unalignedCopies) acceptPartialTransaction() {
+	u.t.Helper()
+	waitForReport(u.t, u.Cluster)
+	var report recovery.Report
+	testkit.WaitUntil(u.t, "the end of the redo", func() bool {
+		report = mustReadLastReport(u.t, u.Cluster)
+		return report.IsFinal
+	})
+	if len(report.RefusingShards) == 0 {
+		u.t.Fatalf("report = %+v, expected shards that refuse clients", report)
+	}
+	client := u.NewClient()
+	clustertest.WaitUntil(u.t, func() error {
+		err := client.Do(u.t.Context(), "TXN", "read", "GET", u.keys[0], "GET", u.keys[1]).Err()
+		if err == nil {
+			u.t.Fatal("a client has read half of the transaction, expected a refusal")
+		}
+		if strings.Contains(err.Error(), "--accept-partial") {
+			return nil
+		}
+		return err
+	})
+	u.MustRunAdmin("shard", "recover", "--accept-partial")
 }
 
 func (u unalignedCopies) startFromCopies(areVolumeSnapshots bool) {
@@ -101,6 +130,7 @@ func TestStartFromCopiesReportsATransactionThatItCannotComplete(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, strings.Repeat("x", 1<<20))
 	u.startFromCopies(false)
+	u.acceptPartialTransaction()
 	if checkAtomicity(t, u.Cluster, u.keys...) == nil {
 		t.Fatal("the transaction is whole or absent, expected it to be too large for a redo")
 	}
@@ -132,6 +162,9 @@ func TestVolumeSnapshotsWithoutALaterRecordGetOneRedo(t *testing.T) {
 			t.Parallel()
 			u, isPartial := createUnalignedCopies(t, value), value != "1"
 			report := u.startFromUnrecordedVolumes()
+			if isPartial {
+				u.acceptPartialTransaction()
+			}
 			if err := checkAtomicity(t, u.Cluster, u.keys...); (err != nil) != isPartial || !report.IsLate || (len(report.Transactions) == 1) != isPartial {
 				t.Errorf("atomicity error = %v and report = %+v, expected a late redo, and a partial transaction: %t", err, report, isPartial)
 			}
@@ -160,6 +193,7 @@ func TestSecondLossWhileCutsArePartialGetsItsOwnRedo(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, strings.Repeat("x", 1<<20))
 	u.startFromUnrecordedVolumes()
+	u.acceptPartialTransaction()
 	u.keys = []string{u.keys[0] + "second", u.keys[1] + "second"}
 	u.copyAroundTransaction("1")
 	u.startFromUnrecordedVolumes()
@@ -167,4 +201,18 @@ func TestSecondLossWhileCutsArePartialGetsItsOwnRedo(t *testing.T) {
 	expectCut(t, u.Cluster, true)
 	u.MustRunAdmin("shard", "recover", "--confirm-repair")
 	expectCut(t, u.Cluster, false)
+}
+
+// A shard that stays down prevents the checksum round, which normally ends this state within a second.
+func TestLimitVolumeSnapshotsServeHalfATransactionBeforeTheirChecksum(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	u.deleteRecords()
+	for _, node := range u.Nodes() {
+		u.restoreVolume(node, node.DataDirectory+"-copy")
+		if node != u.unrelatedNode {
+			u.Must(node.Start())
+		}
+	}
+	testkit.ExpectFailure(t, checkAtomicity(t, u.Cluster, u.keys...), "of the transaction's keys .* exist")
 }

@@ -28,6 +28,8 @@ type Report struct {
 	UnlistedUntil time.Time `json:"unlisted_until,omitzero"`
 	// SilentNodes are the lost nodes that may still be running. Only a plan that re-forms the system group has them.
 	SilentNodes []base.NodeID `json:"silent_nodes,omitempty"`
+	// RevivedShards are loaded from a cut with writes that an earlier recovery may have discarded.
+	RevivedShards []base.ShardID `json:"revived_shards,omitempty"`
 
 	// The remaining fields are zero in a plan.
 	RequestID string    `json:"request_id,omitempty"`

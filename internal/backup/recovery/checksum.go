@@ -150,7 +150,7 @@ func (s *Service) checkTransactions(ctx context.Context, coordinator *cluster.Co
 }
 
 // applyVerdict returns the update that stores the total of a round. If that follows a redo, the findings of r are made
-// to agree with it, and the shards that r has re-formed keep refusing clients unless all transactions are whole.
+// to agree with it, and the shards of that redo keep refusing clients if it has left further transactions partial.
 func (r *Report) applyVerdict(current *topology.Topology, total record.Checksum, mayHaveUncountedParts bool) system.Update {
 	followsRedo := current.AwaitsChecksum()
 	// The total includes whatever part of the pending shares has outlasted the redo.
@@ -174,8 +174,33 @@ func (r *Report) applyVerdict(current *topology.Topology, total record.Checksum,
 			refusing = append(refusing, shard.ID)
 		}
 	}
+	if followsRedo && (total != recorded || mayHaveUncountedParts) {
+		// A reader needs one of the listed shards to see half of a transaction, if the list is complete.
+		shards, listedTotal := r.describeListedLoss(current.GetShardCount())
+		isListComplete := (listedTotal == total || listedTotal == total-recorded) && !mayHaveUncountedParts
+		if r.isPending() || !isListComplete {
+			shards = current.ListUncheckedShards()
+		}
+		refusing = append(refusing, shards...)
+	}
 	update.Puts = []system.Put{recordTotal(current, total, refusing)}
 	return update
+}
+
+// describeListedLoss returns the shards of r.Transactions whose terms do not cancel in the checksum, and the sum of those terms.
+func (r *Report) describeListedLoss(shardCount int) (shards []base.ShardID, total record.Checksum) {
+	computeTerm := func(suspect Suspect, shard base.ShardID) record.Checksum {
+		startSlot, _ := base.GetSlotRange(shard, shardCount)
+		return record.ComputeTerm(base.ComputeSlot(suspect.ID), suspect.Attempt, startSlot)
+	}
+	for _, suspect := range r.Transactions {
+		if suspect.IsRecorded {
+			shards, total = append(shards, suspect.MissingShard), total-computeTerm(suspect, suspect.MissingShard)
+		} else {
+			shards, total = append(shards, suspect.MissingShard, suspect.CommittedShard), total+computeTerm(suspect, suspect.CommittedShard)
+		}
+	}
+	return shards, total
 }
 
 func recordTotal(current *topology.Topology, total record.Checksum, refusingShards []base.ShardID) system.Put {

@@ -103,19 +103,35 @@ func TestLateRedoLeavesRunningTransactionsWhole(t *testing.T) {
 	}
 }
 
-func TestOnlyReformedShardsRefuseClientsAfterANonzeroTotal(t *testing.T) {
+func TestAllShardsOfARedoRefuseClientsAfterAnUnexplainedTotal(t *testing.T) {
 	for _, isRecovery := range []bool{true, false} {
 		editor := topology.New("test", 1, "")
-		editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {1}, {1}}})
+		editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {1}, {1}, {1}}})
 		editor.SetDocument(topology.UncheckedShardsKey, editor.EncodeShards([]base.ShardID{1, 2}))
 		editor.SetDocument(topology.NonzeroChecksumKey, editor.EncodeShards([]base.ShardID{3}))
-		report, expected := Report{StartTime: time.Now(), IsFinal: !isRecovery}, []base.ShardID{3}
-		if report.Shards = []reform.ShardRecovery{{ID: 1}}; isRecovery {
-			expected = []base.ShardID{1, 3}
-		}
+		report, expected := Report{StartTime: time.Now(), IsFinal: !isRecovery}, []base.ShardID{1, 2, 3}
+		report.Shards = []reform.ShardRecovery{{ID: 1}}
 		err := report.applyVerdict(editor.Topology, 7, false).EditTopology(editor)
 		if refusing := editor.ListRefusingShards(); err != nil || !slices.Equal(refusing, expected) || !report.NeedsRepair() || isRedoUnchecked(editor.Topology) {
 			t.Errorf("refusing shards = %v, report = %+v, error = %v, expected %v and a time range", refusing, report, err, expected)
+		}
+	}
+}
+
+func TestCopiedShardsRefuseClientsAfterANewLoss(t *testing.T) {
+	const recorded record.Checksum = 7
+	suspect := Suspect{ID: []byte("{b}1"), Attempt: record.Attempt{Generation: 1, Term: 1, Sequence: record.CountedFlag}, CommittedShard: 1, MissingShard: 2, IsRecorded: true}
+	missingSlot, _ := base.GetSlotRange(suspect.MissingShard, 3)
+	missingTerm := record.ComputeTerm(base.ComputeSlot(suspect.ID), suspect.Attempt, missingSlot)
+	for total, expected := range map[record.Checksum][]base.ShardID{recorded: nil, recorded - missingTerm: {2}, recorded - missingTerm + 1: {1, 2, 3}} {
+		editor := topology.New("test", 1, "")
+		editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {1}, {1}}})
+		editor.SetDocument(topology.UncheckedShardsKey, editor.EncodeShards([]base.ShardID{1, 2, 3}))
+		editor.SetDocument(topology.NonzeroChecksumKey, editor.EncodeNonzeroChecksum(uint64(recorded), nil))
+		report := Report{Transactions: []Suspect{suspect}}
+		err := report.applyVerdict(editor.Topology, total, false).EditTopology(editor)
+		if refusing := editor.ListRefusingShards(); err != nil || !slices.Equal(refusing, expected) {
+			t.Errorf("total %v: refusing shards = %v, error = %v, expected %v", total, refusing, err, expected)
 		}
 	}
 }

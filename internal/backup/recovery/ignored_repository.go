@@ -37,12 +37,26 @@ func recordUncheckedRecoveries(current *topology.Topology, plan reform.RecoveryP
 	return system.Put{Key: uncheckedRecoveriesKey, Value: value}
 }
 
-// loadsDiscardedWrites reports whether plan loads a shard from a cut with entries that an earlier recovery
-// may have discarded. A cut has no evidence, so nothing shows which transactions return on that shard alone.
-func loadsDiscardedWrites(current *topology.Topology, plan reform.RecoveryPlan, backup reform.Backup) bool {
-	return slices.ContainsFunc(listUncheckedRecoveries(current), func(earlier uncheckedRecovery) bool {
-		saved := backup.Positions[earlier.Group.Shard()]
-		return saved.Term < earlier.Term && saved.Index > earlier.CommitIndex &&
-			slices.ContainsFunc(plan.Shards, func(shard reform.ShardRecovery) bool { return shard.ID == earlier.Group.Shard() && shard.Source != "" })
-	})
+// listRevivedShards returns the shards that plan loads from a cut with entries that an earlier recovery
+// may have discarded. A cut has no evidence, so nothing shows which transactions return on such a shard alone.
+func listRevivedShards(current *topology.Topology, plan reform.RecoveryPlan, backup reform.Backup) (revived []base.ShardID) {
+	recoveries := listUncheckedRecoveries(current)
+	for _, shard := range plan.Shards {
+		saved := backup.Positions[shard.ID]
+		if shard.Source != "" && slices.ContainsFunc(recoveries, func(earlier uncheckedRecovery) bool {
+			return earlier.Group.Shard() == shard.ID && saved.Term < earlier.Term && saved.Index > earlier.CommitIndex
+		}) {
+			revived = append(revived, shard.ID)
+		}
+	}
+	return revived
+}
+
+// findLinearHistories returns the shards of pending on which kv.RedoRecordReuse may replace kv.RedoRecord.
+func findLinearHistories(version base.ClusterVersion, pending topology.PendingRedo, report Report) map[base.ShardID]bool {
+	hasLinearHistory := make(map[base.ShardID]bool)
+	for _, shard := range pending.Shards {
+		hasLinearHistory[shard] = version.Supports(base.FeatureReusedIDs) && !slices.Contains(report.RevivedShards, shard)
+	}
+	return hasLinearHistory
 }

@@ -24,8 +24,8 @@ func TestCutWithWritesThatAnEarlierRecoveryDiscardedIsDetected(t *testing.T) {
 		{reform.ShardRecovery{ID: 1}, reform.LogPosition{Term: 1, Index: 6}, false},
 	} {
 		backup := reform.Backup{Positions: map[base.ShardID]reform.LogPosition{1: test.saved, 2: test.saved}}
-		if actual := loadsDiscardedWrites(current, reform.RecoveryPlan{Shards: []reform.ShardRecovery{test.lost}}, backup); actual != test.expected {
-			t.Errorf("%+v: loadsDiscardedWrites = %t", test, actual)
+		if actual := len(listRevivedShards(current, reform.RecoveryPlan{Shards: []reform.ShardRecovery{test.lost}}, backup)) > 0; actual != test.expected {
+			t.Errorf("%+v: is revived = %t", test, actual)
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 // Its shards have served since the loss. It therefore leaves their running attempts to the commit protocol, and
 // overwrites no key.
 
-// lateRedoTimeout bounds the time for which a late redo keeps all shards from serving.
+// lateRedoTimeout bounds a late redo. Its shards then wait for the checksum round, or for the operator.
 const lateRedoTimeout = 30 * time.Second
 
 // lateRedoStartMillis is the topology.PendingRedo.StartMillis of a late redo, whose shards may lack writes of any age.

@@ -33,6 +33,8 @@ type redoRun struct {
 	leaders map[base.ShardID]base.NodeID
 	// hasAllEvidence is that of redoPlan.
 	hasAllEvidence bool
+	// hasLinearHistory is the result of findLinearHistories.
+	hasLinearHistory map[base.ShardID]bool
 	// isLate is the result of isLateRedo.
 	isLate bool
 	// listed has the suspects of the report.
@@ -226,7 +228,7 @@ func (r *redoRun) planRedo(ctx context.Context) (plan redoPlan, err error) {
 		return plan, err
 	}
 	plan = redoPlan{generation: r.Generation, shardCount: r.getShardCount(), isPending: make(map[base.ShardID]bool), hasAllEvidence: r.hasAllEvidence, watermarks: r.watermarks}
-	plan.isTruncated = r.isTruncated
+	plan.isTruncated, plan.hasLinearHistory = r.isTruncated, r.hasLinearHistory
 	for _, shard := range r.Shards {
 		plan.isPending[shard] = true
 	}

@@ -71,6 +71,8 @@ type redoPlan struct {
 	// hasAllEvidence is false if a shard can lack the evidence of a part that it has applied.
 	hasAllEvidence bool
 	watermarks     survivorWatermarks
+	// hasLinearHistory is that of the redoRun.
+	hasLinearHistory map[base.ShardID]bool
 
 	steps map[base.ShardID][]kv.RedoStep
 	// releases must follow the steps of all shards, because a released vote counts as applied.
@@ -82,6 +84,9 @@ func (p *redoPlan) addStep(shard base.ShardID, kind kv.RedoKind, attempt *redoAt
 	step := kv.RedoStep{Kind: kind, Key: attempt.Key, ID: attempt.ID}
 	if kind >= kv.RedoWrite && kind <= kv.RedoRecord {
 		step.WriteSet = attempt.WriteSet
+	}
+	if kind == kv.RedoRecord && p.hasLinearHistory[shard] {
+		step.Kind = kv.RedoRecordReuse
 	}
 	if shard == attempt.replacedShard {
 		step.Replaced = attempt.replaced

@@ -95,10 +95,7 @@ func (s *Service) endRedo(coordinator *cluster.Coordinator, pending topology.Pen
 	return s.runUnlessSuperseded(coordinator, pending, func() error {
 		update := system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}}
 		if current := coordinator.GetTopology(); hasChecksum(current) {
-			unchecked := current.ListUncheckedShards()
-			if !isLateRedo(pending) { // The shards of a late redo serve whatever the total is, and have served before.
-				unchecked = append(unchecked, pending.Shards...)
-			}
+			unchecked := append(current.ListUncheckedShards(), pending.Shards...)
 			update.Puts = []system.Put{{Key: topology.UncheckedShardsKey, Value: current.EncodeShards(unchecked)}}
 		}
 		return coordinator.Update(update)
@@ -133,6 +130,7 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 	if isDue, err := s.awaitRedoDelay(ctx, &run); !isDue {
 		return err
 	}
+	run.hasLinearHistory = findLinearHistories(coordinator.GetTopology().ClusterVersion, pending, report)
 	run.listed, run.isLate = report.Transactions, isLateRedo(pending)
 	if run.watermarks, err = loadWatermarks(coordinator); err != nil {
 		return err

@@ -179,7 +179,7 @@ func (s *Service) confirmRepair(ctx context.Context, _ admin.Empty) (admin.Empty
 	current := coordinator.GetTopology()
 	switch {
 	case len(current.ListRefusingShards()) > 0:
-		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the recovered shards refuse clients, so they cannot have been repaired; run `stillpoint shard recover --accept-partial` first")
+		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "shards refuse clients, so they cannot have been repaired; run `stillpoint shard recover --accept-partial` first")
 	case !current.HasPartialTransactions():
 		return admin.Empty{}, coordinator.Confirm()
 	case !hasChecksum(current):

@@ -240,7 +240,8 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		if planned.cutPositions = planned.listHealthyPositions(current, backup); err == nil {
 			err = s.checkSources(ctx, planned.RecoveryPlan)
 		}
-		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) || loadsDiscardedWrites(current, planned.RecoveryPlan, backup) {
+		planned.RevivedShards = listRevivedShards(current, planned.RecoveryPlan, backup)
+		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) || len(planned.RevivedShards) > 0 {
 			planned.UnlistedUntil = fault.Now().UTC()
 		}
 	}
@@ -428,6 +429,7 @@ func (r *Report) addUnfinished(earlier Report) {
 	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
 	r.CompletedIDs, r.OmittedIDCount, r.UncertainKeys = earlier.CompletedIDs, earlier.OmittedIDCount, earlier.UncertainKeys
 	r.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.LostNodes, earlier.LostNodes))))
+	r.RevivedShards = slices.Concat(r.RevivedShards, earlier.RevivedShards)
 	r.Shards = slices.Concat(r.Shards, earlier.Shards)
 	slices.SortStableFunc(r.Shards, func(a, b reform.ShardRecovery) int { return cmp.Compare(a.ID, b.ID) })
 }

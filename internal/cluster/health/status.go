@@ -1,12 +1,14 @@
 package health
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -34,9 +36,11 @@ type Status struct {
 	ShardCount              int                 `json:"shard_count"`
 	// UnavailableShardCount counts shards without a serving leader.
 	UnavailableShardCount int `json:"unavailable_shard_count"`
-	// HasPartialTransactions is set while cuts are PARTIAL. RefusingShardCount counts the recovered shards that refuse clients for that reason.
+	// HasPartialTransactions is set while cuts are PARTIAL. RefusingShardCount counts the shards that refuse clients for that reason.
 	HasPartialTransactions bool `json:"has_partial_transactions"`
 	RefusingShardCount     int  `json:"refusing_shard_count"`
+	// UncheckedShardCount counts the shards that refuse clients until a redo and its checksum round have ended.
+	UncheckedShardCount int `json:"unchecked_shard_count"`
 	// UnderReplicatedShardCount counts shards that lack a voter, or have one that cannot take writes.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
 	// IsSystemGroupUnderReplicated is set if a voter of the system group cannot take writes.
@@ -49,6 +53,8 @@ type Status struct {
 	MisplacedLeaderCount int `json:"misplaced_leader_count"`
 	// MovingShardCount counts groups whose replicas are changing, the system group included.
 	MovingShardCount int `json:"moving_shard_count"`
+	// SilentNodes are up by their last reports, but have not answered the probe of CheckRoute.
+	SilentNodes []base.NodeID `json:"silent_nodes,omitempty"`
 	// DeadLinks lists the pairs of nodes that are up and cannot reach each other.
 	DeadLinks []topology.Link `json:"dead_links,omitempty"`
 	Nodes     []NodeStatus    `json:"nodes"`
@@ -178,9 +184,28 @@ func (m *Monitor) GetStatus() Status {
 	isFullyReplicated := status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
 	status.HasPartialTransactions, status.RefusingShardCount = current.HasPartialTransactions(), len(current.ListRefusingShards())
 	toleratesAStop := isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
-	status.IsHealthy = toleratesAStop && !status.HasPartialTransactions
+	status.IsHealthy = toleratesAStop && !status.HasPartialTransactions && status.UncheckedShardCount == 0
 	status.IsSystemGroupZoneDependent = IsZoneDependent(current, status.SystemVoters, len(status.SystemVoters))
 	return status
+}
+
+// ProbeNodes clears status.IsHealthy if a node has failed since its last report.
+func (m *Monitor) ProbeNodes(ctx context.Context, status *Status) {
+	status.addSilentNodes(func(id base.NodeID) bool {
+		isDirect, isIndirect := m.prober.ProbeNode(ctx, id, system.CallTimeout, system.CallTimeout)
+		return isDirect || isIndirect
+	})
+}
+
+func (s *Status) addSilentNodes(probe func(base.NodeID) (hasAnswered bool)) {
+	var voters []base.NodeID
+	for _, node := range s.Nodes {
+		if s.IsHealthy && (node.ReplicaCount > 0 || slices.Contains(s.SystemVoters, node.ID)) {
+			voters = append(voters, node.ID)
+		}
+	}
+	s.SilentNodes = syncutil.FilterConcurrently(voters, func(id base.NodeID) bool { return !probe(id) })
+	s.IsHealthy = s.IsHealthy && len(s.SilentNodes) == 0
 }
 
 // HasRedundancy reports whether the shards and the system group have enough voters to lose one.
@@ -225,6 +250,9 @@ func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes
 	}
 	if isUnderReplicated(current, shard) {
 		s.UnderReplicatedShardCount++
+	}
+	if group := current.GetGroupID(shard.ID); current.IsRedoPending(group) || current.IsUnchecked(group) {
+		s.UncheckedShardCount++
 	}
 	if shard.Leader == 0 {
 		s.UnavailableShardCount++

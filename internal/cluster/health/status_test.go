@@ -28,3 +28,18 @@ func TestGrowingShardIsUnderReplicatedUntilItsMoveIsFinished(t *testing.T) {
 	editor.UpdateNode(4, func(node *topology.Node) { node.IsDown = true })
 	expectUnderReplicated("replacement of a dead voter", true, 1, 3, 5)
 }
+
+func TestShardIsUncheckedDuringItsRedoAndItsChecksumRound(t *testing.T) {
+	for _, key := range []string{topology.PendingRedoKey, topology.UncheckedShardsKey} {
+		editor := placementtest.NewTopology(3).Edit()
+		editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3}, {1, 2, 3}}})
+		editor.Documents = map[string][]byte{key: editor.EncodeShards([]base.ShardID{2})}
+		var status Status
+		for id := range editor.Shards {
+			status.countShard(editor.Topology, ShardStatus{ID: id, Leader: 1}, nil)
+		}
+		if status.UncheckedShardCount != 1 {
+			t.Errorf("%s: unchecked shard count = %d, expected 1", key, status.UncheckedShardCount)
+		}
+	}
+}

@@ -153,7 +153,7 @@ func ReadTransaction(records record.Getter, startSlot base.Slot, id []byte) (rec
 	return record.DecodeTransaction(data)
 }
 
-func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
+func (t *idTable) redoRecord(action *Action, set *record.WriteSet, mayHaveDiscardedCommit bool) {
 	attempt := action.Key.GetAttempt(t.records.group)
 	existing, data, bucket := t.claim(action)
 	if existing.IsFinal() && existing.Attempt.Compare(attempt) >= 0 {
@@ -168,7 +168,7 @@ func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
 	for index, part := range set.Parts {
 		participants[index].Slot, _ = base.GetSlotRange(part.Shard, t.records.shardCount)
 	}
-	if t.isDiscardedCommit(&existing, bucket, attempt, set.Digest) {
+	if mayHaveDiscardedCommit && t.isDiscardedCommit(&existing, bucket, attempt, set.Digest) {
 		t.records.uncountCommit(action.Key.Slot, existing.Attempt, participants)
 	}
 	t.records.countCommit(attempt, record.SumTerms(action.Key.Slot, attempt, participants))

@@ -31,6 +31,9 @@ const (
 	RedoSeal RedoKind = 7
 	// RedoRefuse stores a refusal unless the attempt has a vote, so that RedoWrite applies it although it is below the watermark.
 	RedoRefuse RedoKind = 8
+	// RedoRecordReuse is RedoRecord for a home that has no commit which a recovery has discarded. An earlier committed record
+	// is then that of an earlier use of the id, and stays in the checksum. It needs base.FeatureReusedIDs.
+	RedoRecordReuse RedoKind = 9
 )
 
 // RedoStep is one change by which `shard recover` makes the transactions of a re-formed shard atomic again.
@@ -39,7 +42,7 @@ type RedoStep struct {
 	Key  AttemptKey
 	// ID is not set for RedoRelease and RedoSeal.
 	ID []byte
-	// WriteSet, an encoded record.WriteSet, is set for RedoWrite, RedoUndo and RedoRecord.
+	// WriteSet, an encoded record.WriteSet, is set for RedoWrite, RedoUndo, RedoRecord and RedoRecordReuse.
 	WriteSet []byte
 	// Replaced, if not zero, is an aborted attempt with the same operations that the shard has applied.
 	// RedoWrite then takes over its writes.
@@ -71,10 +74,10 @@ func EncodeRedoCommand(steps []RedoStep) []byte {
 
 func readRedoStep(decoder *base.Decoder) RedoStep {
 	step := RedoStep{Kind: RedoKind(decoder.ReadUint8()), Key: ReadAttemptKey(decoder), Replaced: ReadAttemptKey(decoder), ID: decoder.ReadBytes(), WriteSet: decoder.ReadBytes()}
-	if step.Kind < RedoCommit || step.Kind > RedoRefuse {
+	if step.Kind < RedoCommit || step.Kind > RedoRecordReuse {
 		decoder.FailUnknown("redo step", uint64(step.Kind))
 	}
-	storesAttempt := (step.Kind >= RedoWrite && step.Kind <= RedoRecord) || step.Kind == RedoRefuse
+	storesAttempt := (step.Kind >= RedoWrite && step.Kind <= RedoRecord) || step.Kind >= RedoRefuse
 	if storesAttempt && (step.Key.Coordinator == 0 || step.Key.Slot != base.ComputeSlot(step.ID)) {
 		decoder.Fail("attempt key")
 	}
@@ -130,7 +133,7 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings
 	case RedoUndo:
 		return m.revokeGrant(step.Key, step.ID) && m.applyWriteSet(action, &set, true)
 	default:
-		m.ids.redoRecord(action, &set)
+		m.ids.redoRecord(action, &set, step.Kind == RedoRecord)
 		return false
 	}
 }

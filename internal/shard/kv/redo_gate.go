@@ -14,8 +14,8 @@ func (s *Service) isRedoPending(group base.GroupID) bool {
 	return s.config.IsRedoPending != nil && s.config.IsRedoPending(group)
 }
 
-// ErrPartialTransactions refuses a request for a recovered shard while the transaction checksum is not zero.
-var ErrPartialTransactions = fmt.Errorf("`shard recover` has left partial transactions, so a shard awaits a restore or `shard recover --accept-partial`: %w", multiraft.ErrNotProposed)
+// ErrPartialTransactions refuses a request for a recovered or copied shard while the transaction checksum is not zero.
+var ErrPartialTransactions = fmt.Errorf("`shard recover`, or a start from copies of the disks, has left partial transactions, so a shard awaits a restore or `shard recover --accept-partial`: %w", multiraft.ErrNotProposed)
 
 func (s *Service) checkClientAccess(group base.GroupID) error {
 	if s.config.CheckClientAccess == nil {

@@ -237,6 +237,9 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	if report.ChecksumError != "" {
 		_, _ = fmt.Fprintln(output, describeChecksumError(report))
 	}
+	if len(report.UnsignedRecipients) > 0 {
+		_, _ = fmt.Fprintf(output, "Backups have stopped: %s. It names %q.\n", recovery.UnsignedRecipientsAdvice, report.UnsignedRecipients)
+	}
 	if report.IsLate {
 		_, _ = fmt.Fprintf(output, "The transaction checksum was not zero at %s, as after a start from volume snapshots of different instants.\n", report.CopyStartTime.Format(time.RFC3339))
 	} else if !report.CopyStartTime.IsZero() {
@@ -278,7 +281,7 @@ func printRecovery(output io.Writer, report recovery.Report) {
 		return
 	}
 	if report.Shards[0].ID == topology.SystemShard {
-		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes, and backup may continue in a new series; see `stillpoint status`.")
+		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes; see `stillpoint status`.")
 	}
 	if report.IsFinal && len(report.RefusingShards) == 0 {
 		_, _ = fmt.Fprintln(output, "\nThe shards serve again. Each has one replica until `stillpoint status --check` passes.")

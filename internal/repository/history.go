@@ -190,6 +190,14 @@ func (r *Repository) ReadHistory(ctx context.Context, clusterID string) (History
 	return history, nil
 }
 
+// FinishStatement stores the events of history.Head, if its writer has not.
+func (r *Repository) FinishStatement(ctx context.Context, history History) error {
+	if history.unpublishedCount == 0 {
+		return nil
+	}
+	return r.PublishStatement(ctx, history.Head)
+}
+
 func (r *Repository) readHistoryRecord(ctx context.Context, clusterID string, number uint64) (record historyRecord, hash Hash, err error) {
 	stored, err := r.readEnvelope(ctx, historyKind, clusterID, formatHistoryName(clusterID, number), &record)
 	if err != nil {

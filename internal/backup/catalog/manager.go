@@ -49,6 +49,8 @@ type Cluster struct {
 	// IsRecovering is set until re-formed shards have decided their pending transactions. They do so from
 	// evidence, which backups omit, so an earlier cut could split one.
 	IsRecovering bool
+	// MayLackStatements is set until a re-formed system group has read the repository, and called AdoptStatements if it can.
+	MayLackStatements bool
 	// MayHavePartialTransactions is copied to the manifest of each cut.
 	MayHavePartialTransactions bool
 	// Checksum is the mode of the attempts that start now.

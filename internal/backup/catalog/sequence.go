@@ -176,7 +176,7 @@ func (m *Manager) OnStaged(now Clock, ticket uint64, result StageResult, err err
 	}
 	m.now = now
 	switch {
-	case errors.Is(err, repository.ErrForked):
+	case errors.Is(err, repository.ErrForked) && !m.config.GetCluster().MayLackStatements:
 		m.sequence.handleFork()
 	case err != nil:
 		m.sequence.failStaging(err)
@@ -239,7 +239,7 @@ func (m *Manager) OnPublished(now Clock, publish Publish, err error) []Action {
 	}
 	m.now = now
 	switch {
-	case errors.Is(err, repository.ErrForked):
+	case errors.Is(err, repository.ErrForked) && !m.config.GetCluster().MayLackStatements:
 		m.sequence.handleFork()
 	case err != nil:
 		m.sequence.recordStatementError(err)

@@ -72,6 +72,8 @@ type Report struct {
 	ChecksumError string `json:"checksum_error,omitempty"`
 	// RefusingShards serve no client until a restore or AcceptPartialRoute.
 	RefusingShards []base.ShardID `json:"refusing_shards,omitempty"`
+	// UnsignedRecipients are new in the repository, and stop all cuts until the operator sets the recipients.
+	UnsignedRecipients []string `json:"unsigned_recipients,omitempty"`
 
 	// cutPositions is that of searchRequest.
 	cutPositions map[base.ShardID]reform.LogPosition

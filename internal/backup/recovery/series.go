@@ -31,6 +31,8 @@ type backupSeries struct {
 	head repository.Statement
 	// mayBeAhead is set if the series can have decisions that the surviving nodes have missed.
 	mayBeAhead bool
+	// hasConcurrentSeries is set if another series has a statement from after the last one that the survivors know.
+	hasConcurrentSeries bool
 	// ambiguity, unless nil, says why the series may not have the cluster's newest cut.
 	ambiguity error
 }
@@ -117,8 +119,10 @@ func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology,
 	if isPrevious && hasPrevious {
 		b.id = header.PreviousSeries
 	}
+	known, _ := repository.DecodeStatement(header.Head.Encoded) // It was decoded when it was staged.
 	newest := b.id
 	for id, head := range heads {
+		b.hasConcurrentSeries = b.hasConcurrentSeries || id != header.Series && id != header.PreviousSeries && head.Time.After(known.Time)
 		if getCutTime(head).After(getCutTime(heads[newest])) {
 			newest = id
 		}
@@ -222,4 +226,23 @@ func (b *backupSeries) readRestoredGeneration(ctx context.Context) (generation b
 		}
 	}
 	return generation, nil
+}
+
+// adoptStatements lets the catalog continue its series, unless a copy of the cluster may have written the statements that it lacks.
+func (s *Service) adoptStatements(ctx context.Context, current *topology.Topology, series *backupSeries) error {
+	header, err := s.Snapshots.GetCatalogHeader(ctx)
+	isOwn := series.id == header.Series && series.ambiguity == nil && !series.hasConcurrentSeries && s.Member.Witness.IsOwner(current)
+	if err != nil || !isOwn || series.head.Number <= header.Head.Number {
+		return err
+	}
+	history, err := series.source.ReadHistory(ctx, series.id)
+	if err != nil {
+		return err
+	}
+	// The lost coordinator may have stopped within its last statement.
+	if err := errors.Join(append(history.Problems, series.source.FinishStatement(ctx, history))...); err != nil {
+		s.Logger.Warn("the re-formed system group cannot continue its series, and starts a new one", "series", series.id, "error", err)
+		return nil
+	}
+	return s.Snapshots.AdoptStatements(ctx, history)
 }

@@ -89,6 +89,8 @@ type Service struct {
 	isCheckRequested atomic.Bool
 	checkRequests    syncutil.Notifier
 	roundFailure     atomic.Pointer[roundFailure]
+	// unsignedRecipients is set by checkUnsignedRecipients, until the settings are adopted.
+	unsignedRecipients atomic.Pointer[unsignedRecipients]
 	// needsRedoDelay is set by delayRedo.
 	needsRedoDelay atomic.Bool
 }
@@ -310,7 +312,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		err = request.checkPlan(planned.RecoveryPlan)
 	}
 	if err == nil && !request.IgnoresRepository {
-		err = s.adoptSettings(ctx, coordinator, request.SourceCluster)
+		if err = s.adoptSettings(ctx, coordinator, request.SourceCluster); errors.Is(err, errUnsignedRecipients) {
+			err = nil // That stops only the cuts.
+		}
 	}
 	report := planned.Report
 	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0
@@ -327,6 +331,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	}
 	if report.IsFinal {
 		// At most the system group was lost. The stored report stays, and the response has its findings.
+		report.UnsignedRecipients = s.listUnsignedRecipients()
 		if report.describeCluster(current); hasChecksum(current) && !report.HasPartialTransactions {
 			total, _ := s.computeTotal(ctx, current.Generation) // After a failure, `status` shows the result of a later round.
 			report.HasPartialTransactions = total != 0

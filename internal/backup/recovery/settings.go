@@ -18,6 +18,7 @@ import (
 // then records what a later recovery needs.
 func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coordinator) {
 	defer s.recordNotices(ctx, coordinator)
+	s.unsignedRecipients.Store(nil)
 	if coordinator.MayLackSettings() {
 		s.requestCheck() // It may also lack the result of a checksum round.
 	}
@@ -26,13 +27,17 @@ func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coo
 		if err == nil || syncutil.Sleep(ctx, delay) != nil {
 			return
 		}
+		if errors.Is(err, errUnsignedRecipients) {
+			s.Logger.Error("taking no cut", "error", err)
+			continue
+		}
 		s.Logger.Warn("taking no cut until the re-formed system group has read the keys and the retention in the repository; "+
 			"if the signing key was changed, give it to `stillpoint snapshot settings --allowed-signer`", "error", err)
 	}
 }
 
-// adoptSettings gives a re-formed system group the changes of keys, schedule and retention, the pause of writes, and the mark
-// of cuts that it has missed. sourceCluster is that of Options.
+// adoptSettings gives a re-formed system group the changes of keys, schedule and retention, the pause of writes, the mark
+// of cuts, and the snapshots and holds that it has missed. sourceCluster is that of Options.
 func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string) error {
 	if !coordinator.MayLackSettings() && sourceCluster == "" {
 		return nil
@@ -54,17 +59,27 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 			err = cmp.Or(adoptMark(coordinator, *newest), err)
 		}
 	}
+	isWhole := err == nil && series.mayBeAhead
 	if errors.Is(err, base.ErrCorrupt) {
 		s.Logger.Error("the settings in the repository are damaged, so check `stillpoint snapshot settings`", "error", err)
 		err = nil
 	}
+	if err == nil && len(recorded) > 0 && !s.isAuthenticated(series) {
+		err = s.checkUnsignedRecipients(ctx, recorded)
+	}
 	if err == nil {
 		err = s.Snapshots.AdoptSettings(ctx, recorded)
+	}
+	if err == nil && isWhole && coordinator.MayLackSettings() {
+		err = s.adoptStatements(ctx, coordinator.GetTopology(), series)
 	}
 	if err != nil {
 		return err
 	}
-	return coordinator.MarkSettingsAsAdopted()
+	if err = coordinator.MarkSettingsAsAdopted(); err == nil {
+		s.unsignedRecipients.Store(nil)
+	}
+	return err
 }
 
 func (s *Service) readSettings(ctx context.Context, series *backupSeries) (recorded []catalog.RecordedSettings, err error) {

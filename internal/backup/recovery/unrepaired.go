@@ -78,6 +78,7 @@ func (s *Service) getLastReport(context.Context, admin.Empty) (Report, error) {
 	_, isExact, err := selectFindings(coordinator, report)
 	report.IsFinal, report.IsReplaced = !report.isPending() && !isUnchecked && !isRedoUnchecked(current), !isExact
 	report.describeCluster(current)
+	report.UnsignedRecipients = s.listUnsignedRecipients()
 	if failure := s.roundFailure.Load(); failure != nil && current.AwaitsChecksum() {
 		report.ChecksumError = failure.err.Error()
 	}

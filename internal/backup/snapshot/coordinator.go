@@ -133,6 +133,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	topology := c.system.GetTopology()
 	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0 || topology.AwaitsChecksum()}
+	description.MayLackStatements = c.system.MayLackSettings()
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	if isBarrierEnabled {
 		description.Checksum = barrier.SelectChecksumMode(topology.ClusterVersion)

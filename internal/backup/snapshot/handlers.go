@@ -167,7 +167,11 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 		}
 	}
 	if _, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-		return c.manager.UpdateSettings(now, getUserName(ctx), change.apply)
+		return c.manager.UpdateSettings(now, getUserName(ctx), func(settings *catalog.Settings) {
+			if change.apply(settings); change.Recipients != nil && c.system.MayLackSettings() {
+				settings.ChangeTimes.Recipients = now.Wall.UTC() // Even the same list overrides that in the repository.
+			}
+		})
 	}); err != nil {
 		return catalog.Settings{}, err
 	}

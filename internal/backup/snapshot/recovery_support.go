@@ -26,6 +26,13 @@ func (s *Service) AdoptSettings(ctx context.Context, recorded []catalog.Recorded
 	})
 }
 
+// AdoptStatements calls catalog.Manager.AdoptStatements.
+func (s *Service) AdoptStatements(ctx context.Context, history repository.History) error {
+	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
+		return manager.AdoptStatements(now, history), nil
+	})
+}
+
 // AddDamageReporter returns options with which a reader tells the catalog of the damage that it meets.
 func (s *Service) AddDamageReporter(options repository.Options) repository.Options {
 	options.OnDamage = s.newDamageReporter()

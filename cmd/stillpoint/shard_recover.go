@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
@@ -23,6 +25,8 @@ import (
 func init() { registerCommand("shard", newShardRecoverCommand) }
 
 const refusalAdvice = "restore a COMPLETE cut, or run `stillpoint shard recover --accept-partial` and repair them"
+
+const sourceCheckInterval = 5 * time.Second
 
 type recoverOptions struct {
 	recovery.Options
@@ -137,7 +141,14 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 	}
 	display := newProgress(command)
 	defer display.Finish()
+	checkTime := time.Now()
 	for isAdvised := false; !report.IsFinal; {
+		if time.Since(checkTime) > sourceCheckInterval {
+			if err := checkLoadedCuts(ctx, client, report, options.Options); err != nil {
+				return report, err
+			}
+			checkTime = time.Now()
+		}
 		if report.ChecksumError != "" && !isAdvised {
 			display.Printf("%s", describeChecksumError(report))
 			isAdvised = true
@@ -152,6 +163,24 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 	report.Shards = slices.Concat(systemPlan.Shards, report.Shards)
 	report.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(systemPlan.LostNodes, report.LostNodes))))
 	return report, nil
+}
+
+// checkLoadedCuts fails if a shard of report will never be loaded. Its node reports the damage that it reads, and a new plan avoids that.
+func checkLoadedCuts(ctx context.Context, client *admin.Client, report recovery.Report, options recovery.Options) error {
+	if report.HasRedo || !slices.ContainsFunc(report.Shards, func(shard reform.ShardRecovery) bool { return shard.Source != "" }) {
+		return nil
+	}
+	plan, err := recovery.PlanRoute.Call(ctx, client, options)
+	if errors.Is(err, admin.ErrInvalid) {
+		return fmt.Errorf("the recovery cannot end: %w", err)
+	}
+	for _, planned := range plan.Shards {
+		index := slices.IndexFunc(report.Shards, func(shard reform.ShardRecovery) bool { return shard.ID == planned.ID })
+		if index >= 0 && report.Shards[index].Source != "" && report.Shards[index].Source != planned.Source {
+			return fmt.Errorf("shard %d cannot be loaded from its cut; run the command again, which uses the newest intact state", planned.ID)
+		}
+	}
+	return nil
 }
 
 // formatRecoverCommand returns the running command as a shell would need it, with stoppedNodes as --stopped-nodes.
@@ -270,6 +299,12 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	}
 	if !report.StartTime.IsZero() || !report.CopyStartTime.IsZero() {
 		_, _ = fmt.Fprintf(output, "\nCompleted transactions, which need no repair: %d\n", len(report.CompletedIDs)+report.OmittedIDCount)
+	}
+	if count := len(report.UncertainIDs) + report.OmittedUncertainIDCount; count > 0 {
+		_, _ = fmt.Fprintf(output, "\nNo survivor knows the answer to these %d transactions, which may now be applied. Reverse any that was declined and is COMMITTED:\n", count)
+	}
+	for _, id := range report.UncertainIDs {
+		_, _ = fmt.Fprintf(output, "%q\n", []byte(id))
 	}
 	if len(report.UncertainKeys) > 0 {
 		_, _ = fmt.Fprintln(output, "\nNo shard has recorded the order of the last writes and the expiry of these keys. Check their values:")

@@ -13,6 +13,12 @@ const (
 	// FeatureReusedIDs is the redo step that replaces the record of an id's earlier use, and keeps that use in the checksum.
 	FeatureReusedIDs Feature = 5
 
+	// FeatureUncommittedIDs is the call that asks a survivor for the transactions after its commit index.
+	FeatureUncommittedIDs Feature = 5
+
+	// FeatureEvidenceStart is the time from which a shard has its evidence, in the answer to a query for attempts.
+	FeatureEvidenceStart Feature = 5
+
 	// FeatureFollowerQueries is the answer to a read's probe by followers, or by the transaction coordinator alone.
 	FeatureFollowerQueries Feature = 4
 

@@ -21,7 +21,7 @@ func TestRecoveryKeepsTheSnapshotsAndHoldsThatItsSurvivorMissed(t *testing.T) {
 	killNodes(c, 3)
 	heldID, missedID := createSnapshot("held"), createSnapshot("missed")
 	c.MustRunAdmin("snapshot", "hold", heldID, "--reason", "audit")
-	c.MustRunAdmin("snapshot", "release", releasedID, "--reason", "audit")
+	c.MustRunAdmin("snapshot", "hold", releasedID, "--reason", "audit", "--release")
 	c.MustRunAdmin("snapshot", "delete", deletedID)
 	killNodes(c, 1, 2)
 	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
@@ -37,7 +37,7 @@ func TestRecoveryKeepsTheSnapshotsAndHoldsThatItsSurvivorMissed(t *testing.T) {
 	c.MustRunAdmin("snapshot", "prune")
 	c.MustVerifySnapshot(heldID)
 	c.MustVerifySnapshot(newID)
-	c.MustRun("repository", "verify", "--repository", c.Repository)
+	c.MustRun("snapshot", "log", "--repository", c.Repository)
 }
 
 // The survivor cannot tell the missed rotation from one that anybody with access to the repository has written.

@@ -93,7 +93,11 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 			interrupt(servers[len(lostServers):])
 		})
 	}
-	result := c.retryAdmin("shard", "recover", "--yes")
+	arguments := []string{"shard", "recover", "--yes"}
+	for _, lost := range lostServers {
+		arguments = append(arguments, "--stopped-nodes", fmt.Sprint(status.getNodeID(lost.clientAddress)))
+	}
+	result := c.retryAdmin(arguments...)
 	restart.Wait()
 	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && (hasRestart || interrupt != nil) {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.

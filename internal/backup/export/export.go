@@ -82,6 +82,8 @@ type Request struct {
 	MaxBytes int64
 	// GetDueKeys, unless nil, returns the encoded record.DueKeys that an increment of group up to appliedIndex includes.
 	GetDueKeys func(ctx context.Context, group base.GroupID, appliedIndex uint64) (encoded base.Record, isKnown bool)
+	// IsAborted, unless nil, selects the intents that are exported as refusals.
+	IsAborted func(*record.Intent) bool
 	// CheckRepository, unless nil, is called before the first pack.
 	CheckRepository func(context.Context) error
 	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it, and
@@ -257,6 +259,9 @@ func (e *exporter) wrapSource(source base.Source) base.Source {
 		return source(ctx, func(stored base.Record) (err error) {
 			if len(stored.Key) == record.PrefixLength && record.Kind(stored.Key[2]) == record.KindHeader && !stored.IsTombstone {
 				header, err = record.DecodeHeader(stored.Value)
+			}
+			if err == nil && e.IsAborted != nil && len(stored.Key) >= record.PrefixLength && !stored.IsTombstone {
+				stored.Value, err = record.RefuseIntents(record.Kind(stored.Key[2]), stored.Value, e.IsAborted)
 			}
 			if err == nil && !header.IsOmitted(stored.Key) {
 				memory.WaitForCollection(int64(len(stored.Value)))

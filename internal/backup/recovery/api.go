@@ -28,6 +28,10 @@ type Report struct {
 	UnlistedUntil time.Time `json:"unlisted_until,omitzero"`
 	// SilentNodes are the lost nodes that may still be running. Only a plan that re-forms the system group has them.
 	SilentNodes []base.NodeID `json:"silent_nodes,omitempty"`
+	// UncertainIDs lists the transactions that a survivor has logged without learning of their commit, except for OmittedUncertainIDCount
+	// of them. The recovery can apply one although a resend was declined.
+	UncertainIDs            []TransactionID `json:"uncertain_ids,omitempty"`
+	OmittedUncertainIDCount int             `json:"omitted_uncertain_id_count,omitempty"`
 	// RevivedShards are loaded from a cut with writes that an earlier recovery may have discarded.
 	RevivedShards []base.ShardID `json:"revived_shards,omitempty"`
 

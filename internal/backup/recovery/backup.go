@@ -9,6 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -82,8 +83,28 @@ func openCut(ctx context.Context, source *repository.Repository, sourceID string
 	return cut, err
 }
 
-// loadShard is a cluster.ShardLoader. Unlike a restore, it keeps the intents, because the other shards decide them.
+// damageMethod passes the text of a failed load to the coordinator.
+var damageMethod = transport.Method[string, struct{}]{Name: "recovery.report_damage"}
+
+func (s *Service) handleDamageReport(ctx context.Context, text string) (struct{}, error) {
+	s.Snapshots.ReportReadFailure(ctx, errors.New(text))
+	return struct{}{}, nil
+}
+
+// loadShard is a cluster.ShardLoader. The catalog learns of the damage that it meets, so that the next plan avoids that cut.
 func (s *Service) loadShard(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error) {
+	loader, err := s.readShardFromCut(ctx, group, sourceID)
+	if repository.IsDamage(err) {
+		ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
+		defer cancel()
+		coordinator, _ := s.Member.GetTopology().GetCoordinator()
+		_, _ = damageMethod.Call(ctx, s.Transport, coordinator, err.Error()) // The next try reports it again.
+	}
+	return loader, err
+}
+
+// readShardFromCut keeps the intents, unlike a restore, because the other shards decide them.
+func (s *Service) readShardFromCut(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error) {
 	source, err := repository.Open(ctx, s.Member.GetTopology().RepositoryURL, s.Keys)
 	if err != nil {
 		return nil, err

@@ -54,6 +54,8 @@ type redoRequest struct {
 	OmitsLargeWrites bool            `json:",omitempty"`
 	Attempts         []loggedAttempt `json:",omitempty"`
 	Steps            []kv.RedoStep   `json:",omitempty"`
+	// NeedsEvidenceStart asks operationReadStates for EvidenceStartMillis. It needs base.FeatureEvidenceStart.
+	NeedsEvidenceStart bool `json:",omitempty"`
 }
 
 type redoResponse struct {
@@ -63,6 +65,8 @@ type redoResponse struct {
 	NextOffset            int
 	EvidenceStartSequence uint64
 	States                []attemptState
+	// EvidenceStartMillis is that of the shard's record.Header.
+	EvidenceStartMillis int64 `json:",omitempty"`
 	// HasFindings means that a step has left evidence for the report.
 	HasFindings bool
 }
@@ -164,6 +168,11 @@ func (s *suspectSearch) handleRedo(ctx context.Context, request redoRequest) (re
 			response, err = s.findCommits(ctx, records, votes, request)
 		default:
 			response.States, err = readAttemptStates(records, votes, request.Group, s.getShardCount(), request.Attempts)
+			if err == nil && request.NeedsEvidenceStart {
+				var header record.Header
+				header, err = record.ReadHeader(records, startSlot)
+				response.EvidenceStartMillis = header.EvidenceStartMillis
+			}
 		}
 		return err
 	})

@@ -107,8 +107,11 @@ func Register(config Config) *Service {
 	system.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	system.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
 	system.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
+	system.HandleFromMember(s.Transport, uncommittedIDsMethod, s.handleUncommittedIDsRequest)
+	system.HandleFromMember(s.Transport, damageMethod, s.handleDamageReport)
 	system.HandleFromMember(s.Transport, shareMethod, s.handleShareRequest)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
+	s.Restores.SetAbortedIntentFinder(s.findAbortedIntents)
 	s.isCheckRequested.Store(s.IsRestarted)
 	s.Member.SetFinalizeHandler(recordChecksumStart)
 	s.Snapshots.SetCutObserver(s.observeCut)
@@ -268,7 +271,10 @@ func (s *Service) planAndSearch(ctx context.Context, options Options) (planned p
 		if planned, err = s.planGroups(ctx, options); err != nil {
 			return planned, err
 		}
-		if err = s.search.searchAllShards(ctx, &planned.Report, planned.readers); err == nil || tryCount == maxSearchTryCount || ctx.Err() != nil {
+		if err = s.search.searchAllShards(ctx, &planned.Report, planned.readers); err == nil {
+			err = s.listUncertainIDs(ctx, planned.topology, &planned.Report)
+		}
+		if err == nil || tryCount == maxSearchTryCount || ctx.Err() != nil {
 			return planned, err
 		}
 	}
@@ -277,6 +283,9 @@ func (s *Service) planAndSearch(ctx context.Context, options Options) (planned p
 func (s *Service) planRecovery(ctx context.Context, options Options) (Report, error) {
 	planned, err := s.planAndSearch(ctx, options)
 	planned.describeCluster(s.Member.GetTopology())
+	if errors.Is(err, reform.ErrNoSource) {
+		err = admin.Errorf(admin.ErrInvalid, "%w", err)
+	}
 	return planned.Report, err
 }
 
@@ -434,6 +443,7 @@ func (r *Report) addUnfinished(earlier Report) {
 	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
 	r.CompletedIDs, r.OmittedIDCount, r.UncertainKeys = earlier.CompletedIDs, earlier.OmittedIDCount, earlier.UncertainKeys
 	r.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.LostNodes, earlier.LostNodes))))
+	r.addUncertainIDs(uncommittedIDs{earlier.UncertainIDs, earlier.OmittedUncertainIDCount})
 	r.RevivedShards = slices.Concat(r.RevivedShards, earlier.RevivedShards)
 	r.Shards = slices.Concat(r.Shards, earlier.Shards)
 	slices.SortStableFunc(r.Shards, func(a, b reform.ShardRecovery) int { return cmp.Compare(a.ID, b.ID) })

@@ -140,5 +140,9 @@ func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Re
 			return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
 		}
 	}
+	if request.IsAborted, err = s.selectAbortedIntents(ctx, request, sources); err != nil {
+		return nil, err
+	}
+	request.OnProgress(0)
 	return export.WriteRanges(ctx, request)
 }

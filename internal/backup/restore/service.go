@@ -71,6 +71,8 @@ type Config struct {
 type Service struct {
 	Config
 	core *Core
+	// findAbortedIntents is the argument of SetAbortedIntentFinder.
+	findAbortedIntents AbortedIntentFinder
 	// installations is notified after a shard is staged.
 	installations syncutil.Notifier
 	// checkpointSource is that of the current job, or nil.

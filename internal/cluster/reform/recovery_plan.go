@@ -2,6 +2,7 @@ package reform
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,9 @@ const (
 	unknownNodeCount    = 2000
 	unknownReplicaCount = 1 << 12
 )
+
+// ErrNoSource means that nothing is left from which to re-form a group.
+var ErrNoSource = errors.New("neither a surviving replica, nor a backup and a node to load it")
 
 // ReplicaLog describes one replica for PlanRecovery.
 type ReplicaLog struct {
@@ -180,8 +184,8 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 		// A node that restarts can raise its terms to the Unix time in milliseconds.
 		recovery.Term = max(recovery.Term, newestTerm+RecoveryGap, uint64(max(now.UnixMilli(), 0)))
 		if recovery.Node == 0 && (recovery.Source == "" || len(receivers) == 0) {
-			return plan, system.NewInvalidRequestError("%s has neither a surviving replica, nor a backup and a node to load it; start one of its nodes %v, "+
-				"or restore a snapshot (into a new cluster, for the system group)", current.GetGroupID(id), absentNodes)
+			return plan, fmt.Errorf("%w: %s has %w; start one of its nodes %v, "+
+				"or restore a snapshot (into a new cluster, for the system group)", system.ErrInvalidRequest, current.GetGroupID(id), ErrNoSource, absentNodes)
 		}
 		if recovery.Node == 0 {
 			recovery.Node = receivers[len(plan.Shards)%len(receivers)]

@@ -1,0 +1,129 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// The reader of a salvage copy counts an intent as committed if its home is lost, because it may have been acknowledged. It
+// cannot see that another participant was never asked, since no backup has the write sets. So the writer finds those attempts.
+
+// participantQueryTimeout bounds the wait for a participant that may have lost its majority.
+const participantQueryTimeout = 5 * time.Second
+
+// pendingAttempt is an intent, with the write set that its shard has kept.
+type pendingAttempt struct {
+	loggedAttempt
+	set record.WriteSet
+}
+
+// listPendingAttempts reads records, a state of shard. It omits the intents without a write set.
+func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount int) (attempts []pendingAttempt, err error) {
+	startSlot, _ := base.GetSlotRange(shard, shardCount)
+	votes, err := kv.ReadVotes(records, startSlot)
+	pending := make(map[attemptID]kv.Vote)
+	for _, vote := range votes.Stored {
+		if vote.State == record.VotePending {
+			pending[convertAttemptKey(vote.Key)] = vote
+		}
+	}
+	if err != nil || len(pending) == 0 {
+		return nil, err
+	}
+	err = record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
+		vote, isPending := pending[newAttemptID(evidence.ID, evidence.Attempt)]
+		if !isPending || evidence.Kind != record.EvidenceOfWriteSet {
+			return nil
+		}
+		set, err := record.DecodeWriteSet(bytes.Clone(kv.OmitWrites(evidence.WriteSet, 0)))
+		attempts = append(attempts, pendingAttempt{loggedAttempt{Key: vote.Key, ID: vote.ID}, set})
+		return err
+	})
+	return attempts, err
+}
+
+// findUngrantedAttempts returns those of attempts that a participant with a majority has no grant of, and has never applied.
+func (s *suspectSearch) findUngrantedAttempts(ctx context.Context, current *topology.Topology, attempts []pendingAttempt) map[attemptID]bool {
+	attemptsByShard := make(map[base.ShardID][]pendingAttempt)
+	isAdded := make(map[attemptID]bool)
+	for _, attempt := range attempts {
+		if isAdded[convertAttemptKey(attempt.Key)] {
+			continue // A shard reports the state of a repeated attempt only once.
+		}
+		isAdded[convertAttemptKey(attempt.Key)] = true
+		for _, part := range attempt.set.Parts {
+			// A shard that was re-formed since may have lost its grant.
+			if current.GetShard(part.Shard).RecoveryTerm == part.RecoveryTerm && !current.IsRedoPending(current.GetGroupID(part.Shard)) {
+				attemptsByShard[part.Shard] = append(attemptsByShard[part.Shard], attempt)
+			}
+		}
+	}
+	results, _ := syncutil.CallConcurrently(slices.Sorted(maps.Keys(attemptsByShard)), func(shard base.ShardID) ([]attemptID, error) {
+		return s.listUngranted(ctx, current, shard, attemptsByShard[shard]), nil
+	})
+	isUngranted := make(map[attemptID]bool)
+	for _, id := range slices.Concat(results...) {
+		isUngranted[id] = true
+	}
+	return isUngranted
+}
+
+// listUngranted returns nothing for a shard without a leader.
+func (s *suspectSearch) listUngranted(ctx context.Context, current *topology.Topology, shard base.ShardID, attempts []pendingAttempt) (ids []attemptID) {
+	ctx, cancel := context.WithTimeout(ctx, participantQueryTimeout)
+	defer cancel()
+	request := redoRequest{Operation: operationReadStates, Epoch: s.getRedoEpoch(), Group: current.GetGroupID(shard)}
+	request.NeedsEvidenceStart = current.ClusterVersion.Supports(base.FeatureEvidenceStart)
+	for _, attempt := range attempts {
+		request.Attempts = append(request.Attempts, attempt.loggedAttempt)
+	}
+	nodes := slices.DeleteFunc(listReplicaNodes(current, shard), func(node base.NodeID) bool { return !current.IsUp(node) })
+	responses, errs := syncutil.CallConcurrently(nodes, func(node base.NodeID) (redoResponse, error) {
+		response, err := s.callRedo(ctx, node, request)
+		if err == nil {
+			cancel()
+		}
+		return response, err
+	})
+	leaderIndex := slices.Index(errs, nil)
+	if leaderIndex < 0 {
+		return nil
+	}
+	response := responses[leaderIndex]
+	for index, state := range response.States {
+		// Below the watermark, only the evidence tells a released grant from a refusal.
+		hasAllEvidence := request.NeedsEvidenceStart && response.EvidenceStartMillis < attempts[index].set.TimeMicros/1000-clockMargin.Milliseconds()
+		if !state.hasGrant() && (!state.IsBelowWatermark || state.HasWriteSet || hasAllEvidence) {
+			ids = append(ids, convertAttemptKey(attempts[index].Key))
+		}
+	}
+	return ids
+}
+
+// findAbortedIntents is a restore.AbortedIntentFinder.
+func (s *Service) findAbortedIntents(ctx context.Context, states map[base.GroupID]record.Scanner) (isAborted func(*record.Intent) bool, err error) {
+	current := s.Member.GetTopology()
+	var attempts []pendingAttempt
+	for group, records := range states {
+		if !current.HasGroup(group) {
+			continue // The restore has ended.
+		}
+		pending, err := listPendingAttempts(records, group.Shard(), current.GetShardCount())
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		attempts = append(attempts, pending...)
+	}
+	isUngranted := s.search.findUngrantedAttempts(ctx, current, attempts)
+	return func(intent *record.Intent) bool { return isUngranted[newAttemptID(intent.ID, intent.Attempt)] }, ctx.Err()
+}

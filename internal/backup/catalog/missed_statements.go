@@ -67,13 +67,16 @@ func (s *termState) replayEvents(published []repository.Event, known repository.
 		isDeleted[event.Snapshot.ID] = true
 	}
 	c.Snapshots = slices.DeleteFunc(slices.Clone(c.Snapshots), func(snapshot Snapshot) bool { return isDeleted[snapshot.ID] })
-	for _, event := range slices.Concat(published, c.Events) {
+	events := slices.Concat(published, c.Events)
+	for position, event := range events {
 		id := event.Snapshot.ID
 		index, hold := c.findSnapshotIndex(id), Hold{id, event.Reason}
 		switch {
 		case event.Kind == repository.EventSnapshot && index < 0 && !isDeleted[id]:
 			_, number, _ := repository.ParseID(id)
-			s.insertSnapshot(Snapshot{Link: event.Snapshot, Number: number, CutTime: event.CutTime, Kind: event.SnapshotKind,
+			// The history has no kind for a kept point, but its hold follows at once.
+			isKeptPoint := position+1 < len(events) && events[position+1].Kind == repository.EventHold && events[position+1].Snapshot.ID == id
+			s.insertSnapshot(Snapshot{Link: event.Snapshot, IsKeptPoint: isKeptPoint, Number: number, CutTime: event.CutTime, Kind: event.SnapshotKind,
 				IsReplaced: event.SnapshotKind == repository.KindSafety, IsPartial: event.IsPartial})
 			c.MayLackPartialFlags = c.MayLackPartialFlags || !s.config.GetCluster().Version.Supports(base.FeatureTransactionChecksum)
 		case event.Kind == repository.EventHold && index >= 0 && !slices.Contains(c.Holds, hold):
@@ -107,6 +110,9 @@ func (s *termState) adoptHead(head repository.Statement) {
 	if cut := head.Manifest; cut != nil {
 		_, number, _ := repository.ParseID(cut.ID)
 		c.Head.Cut, c.LastNumber = cut.GetLink(), max(c.LastNumber, number)
+		if len(head.Runs) > 0 { // The next point then records the gap of the outage.
+			c.Window.LatestTime, c.Window.CoveredTime = cut.CutTime, cut.CutTime
+		}
 		c.Window.recordCutState(cut.IsPartial())
 	}
 }

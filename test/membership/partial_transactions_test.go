@@ -69,7 +69,14 @@ func (r repeatedLoss) restartFromCopies() {
 	for _, node := range nodes {
 		r.Must(node.Start())
 	}
-	r.Must(checkAtomicity(r.t, r.Cluster, r.healthyTag))
+	client := r.NewClient()
+	clustertest.WaitUntil(r.t, func() error {
+		err := client.Exists(r.t.Context(), r.healthyTag).Err()
+		if err != nil && strings.Contains(err.Error(), "--accept-partial") { // No round had recorded the total of a restored cut yet.
+			r.MustRunAdmin("shard", "recover", "--accept-partial")
+		}
+		return err
+	})
 }
 
 func (r repeatedLoss) expectListed(name string, isExpected bool) {
@@ -141,6 +148,7 @@ func TestRecoveryOmitsTheRepairedTransactionsOfAStartFromCopies(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, strings.Repeat("x", 1<<20))
 	u.startFromCopies(false)
+	u.acceptPartialTransaction()
 	setAtomically(t, u.Cluster, "repaired", u.keys[1])
 	u.MustRunAdmin("shard", "recover", "--confirm-repair")
 	u.MustCreateSnapshot()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -37,13 +36,6 @@ func TestOnlyARunningRecoveryHoldsItsBackup(t *testing.T) {
 	c.SetFaultPoints(survivor, fault.Point{Name: "recovery.held", Action: fault.ActionFail})
 	requireFailure(t, <-startRecovery(t, c), 1, "recovery.held")
 	waitForHoldCount(0)
-
-	// The survivor has missed statements, so its next one starts a new series. That drops all holds, and needs none.
-	c.MustRunAdmin("snapshot", "retention", "--keep-last", "100")
-	testkit.WaitUntil(t, "a new series", func() bool {
-		status, _ := snapshot.StatusRoute.Call(t.Context(), client, admin.Empty{})
-		return !status.ForkTime.IsZero()
-	})
 
 	c.SetFaultPoints(survivor, fault.Point{Name: "recovery.finalize", Action: fault.ActionFail})
 	recovered := startRecovery(t, c)

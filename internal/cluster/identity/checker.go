@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +48,8 @@ type checker struct {
 	// copiedSequences holds what the log had seen of other nodes when it became a declared copy.
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
 	laterNodes      laterNodeTable
+	// recordedNodes are those that the authors of the records have seen.
+	recordedNodes []base.NodeID
 	// waitErr describes the current wait.
 	waitErr atomic.Pointer[error]
 	// warnings limits the log messages of each reason.
@@ -261,9 +265,7 @@ func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []
 			c.start.handleRepositoryError(errs[index])
 		} else {
 			c.start.handleRecord(node, records[index])
-			for seen := range records[index].SeenSequences {
-				c.laterNodes.recordCall(c.GetTopology(), seen) // It gets the time to show whether it runs.
-			}
+			c.recordedNodes = mergeNodes(c.recordedNodes, slices.Collect(maps.Keys(records[index].SeenSequences)))
 		}
 	}
 	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))

@@ -8,17 +8,27 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// laterNodeTimeout is the silence after which a later node counts as stopped. A running one dials its peers more often.
-const laterNodeTimeout = 2 * listingTimeout
+// A later node counts as stopped once it has not called for laterNodeTimeout, and has not renewed its record for
+// laterRecordTimeout. A running one dials its absent peers, and writes its record, more often.
+const (
+	laterNodeTimeout   = 2 * listingTimeout
+	laterRecordTimeout = 3 * absenceRecordInterval
+)
 
 // laterNodeTable has the nodes that joined the cluster after the state of this disk. They can be the majority of a
 // shard, so they must stop before a rolled-back disk serves. It is safe for concurrent use.
 type laterNodeTable struct {
 	// excludingVersion is the topology version in which later nodes are refused as lost, or 0.
 	excludingVersion atomic.Uint64
+
+	// areRecordsQuiet is set once watchLaterRecords has ended.
+	areRecordsQuiet atomic.Bool
+	watchOnce       sync.Once
 
 	mutex     sync.Mutex
 	callTimes map[base.NodeID]time.Time
@@ -62,5 +72,36 @@ func (c *checker) stopLaterNodes() []base.NodeID {
 	if isMajorityBehind && c.laterNodes.excludingVersion.Swap(current.Version) != current.Version {
 		c.Transport.RecheckPeers()
 	}
-	return c.laterNodes.listRunningNodes(current)
+	running := c.laterNodes.listRunningNodes(current)
+	recorded := filterNodes(c.recordedNodes, func(node base.NodeID) bool { return node > current.LastNodeID })
+	if len(recorded) == 0 || c.laterNodes.areRecordsQuiet.Load() {
+		return running
+	}
+	c.laterNodes.watchOnce.Do(func() { c.Routines.Go(c.watchLaterRecords) })
+	return mergeNodes(running, recorded)
+}
+
+// watchLaterRecords returns once no unlisted node renews its record. A later node that is cut off from this one gets its
+// leases from the repository, and so would go on serving.
+func (c *checker) watchLaterRecords() {
+	defer c.laterNodes.areRecordsQuiet.Store(true)
+	store, sequences := c.recorder.getStore(), map[string]uint64{}
+	for changeTime := time.Now(); ; {
+		readTime := time.Now()
+		tokens, err := store.ListRecordTokens(c.Context)
+		hasUnstoppedNode := err != nil
+		for _, token := range tokens {
+			if c.GetTopology().FindToken(token) != nil {
+				continue
+			}
+			record, err := store.ReadRecord(c.Context, token)
+			hasUnstoppedNode = hasUnstoppedNode || !record.IsStopped
+			if err == nil && !record.IsStopped && record.Sequence != sequences[token] {
+				sequences[token], changeTime = record.Sequence, time.Now()
+			}
+		}
+		if !hasUnstoppedNode || readTime.Sub(changeTime) >= laterRecordTimeout || syncutil.Sleep(c.Context, system.RetryInterval) != nil {
+			return
+		}
+	}
 }

@@ -151,7 +151,7 @@ func (r *recorder) buildRecord() witness.Record {
 // getRunRecordName names the record of a process that loses a peer before mayWriteRecords holds. Only a disk from
 // that very run has the token, so the record of a clone cannot affect its original.
 func (r *recorder) getRunRecordName() string {
-	return "run-" + r.claims.getClaims().Own.Token
+	return witness.RunRecordPrefix + r.claims.getClaims().Own.Token
 }
 
 func (r *recorder) readOwnRecord(ctx context.Context, store witness.Store) (witness.Record, error) {

@@ -18,7 +18,7 @@ var protectionsByFlag = map[string]string{
 	"recipient": "encryption", "signing-key-file": "signing", "allowed-signer": "signing", "public-key": "the signature check",
 	"cluster": "the cluster check", "source-cluster": "the cluster check",
 	"tls-ca": "TLS", "tls-cert": "TLS", "tls-key": "TLS", "users-file": "authentication",
-	"key-prefix": "the restriction to key prefixes",
+	"expect": "the check of the sum", "key-prefix": "the restriction to key prefixes",
 }
 
 // acceptsEmptyValue reports whether the empty string is a value of flag like any other.

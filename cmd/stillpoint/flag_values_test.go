@@ -34,6 +34,9 @@ func TestProtectiveFlagIsNeverEmpty(t *testing.T) {
 	}
 	t.Setenv("STILLPOINT_PUBLIC_KEY", "")
 	expectExitStatus(t, exitUsage, "STILLPOINT_PUBLIC_KEY", list...)
+	t.Setenv("STILLPOINT_PUBLIC_KEY", "signing.pub")
+	t.Setenv("STILLPOINT_EXPECT", "")
+	expectExitStatus(t, exitUsage, "STILLPOINT_EXPECT", "snapshot", "sum", "latest")
 	t.Setenv("STILLPOINT_LOG_LEVEL", "")
 	expectExitStatus(t, exitSuccess, "stillpoint", "version")
 }

@@ -85,7 +85,7 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	slow.Kill()
 	page.waitUntil(fmt.Sprintf(`count(".node.down") === 1 && getText("#node-details").includes(%q)`, slow.ClientAddress))
 	coordinator.Kill()
-	page.waitUntil(`count("#error[hidden]") === 0 && count("#summary.stale") === 1`)
+	page.waitUntil(`count("#error[hidden]") === 0 && count("#nodes.stale") === 1 && getText("#health dd") === "unknown"`)
 }
 
 func TestConsoleShowsARestoreAndTheMemberThatItWaitsFor(t *testing.T) {
@@ -118,7 +118,7 @@ func TestConsoleOverTLSShowsHealthAndALostMajority(t *testing.T) {
 
 	nodes[1].Kill()
 	nodes[2].Kill()
-	page.waitUntil(`count("#summary.stale") === 1`)
+	page.waitUntil(`getText("#health dd") === "unknown" && count("#recovery-point") === 0 && count("#nodes.stale") === 1`)
 	running.Must(chromedp.Do(page.ctx, chromedp.Reload()))
 	page.waitUntil(`/unknown.*majority/s.test(getText("#health")) && count("#sampled-nodes .up") === 1 && count('#sampled-nodes a[href^="https://"]') > 0`)
 }

@@ -113,6 +113,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so only a salvage copy "+
 			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
 	}
+	plan.Warnings = append(plan.Warnings, c.describeDroppedRecipients(ctx, plan.Recipients)...)
 	if plan.ReplicaCount < current.ReplicationFactor {
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("only %d active nodes respond, so shards start with %d of %d replicas",
 			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))

@@ -26,7 +26,7 @@ export function renderClientLoad({ data, isForbidden }) {
   } else if (data) {
     const missingCount = data.missing_nodes.length;
     updateContent("busiest-keys", createLoadTable(["Key or pattern", "Shard"], data.keys, (key) => [key.key, key.shard || "any"]),
-      missingCount > 0 ? createNote(`Nodes that did not answer: ${formatCount(missingCount)}`) : "");
+      missingCount > 0 ? createNote(`${formatCount(missingCount)} of the nodes did not answer.`) : "");
     updateContent("busiest-users", createLoadTable(["User", "Commands/s"], data.users, (user) => [user.user, formatRate(user.commands_per_second)]));
   }
 }

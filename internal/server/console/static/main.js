@@ -17,7 +17,7 @@ const MAX_LINKED_NODE_COUNT = 6;
 
 // Each source is polled on its own, so the latency chart keeps working without a coordinator.
 const sources = {
-  status: { path: "v1/status", elementIDs: ["activity", "summary", "nodes", "node-details"] },
+  status: { path: "v1/status", elementIDs: ["activity", "nodes", "node-details"] },
   attempts: { path: "v1/snapshots/history", elementIDs: ["history", "timeline"] },
   restores: { path: "v1/restore/history", elementIDs: ["restores"] },
   latency: { path: "v1/latency", elementIDs: ["latency"] },
@@ -32,7 +32,8 @@ const search = document.getElementById("search");
 function renderStaleness() {
   const failed = Object.values(sources).filter((source) => source.error);
   const refreshTime = Math.min(...failed.map((source) => source.refreshTime ?? Infinity));
-  const others = (sources.status.data?.nodes ?? sources.latency.data?.nodes ?? [])
+  const sampledNodes = sources.latency.error ? null : sources.latency.data?.nodes;
+  const others = ((sources.status.error && sampledNodes) || (sources.status.data?.nodes ?? sources.latency.data?.nodes ?? []))
     .filter((node) => (node.state === "UP" || node.has_answered) && node.admin_address !== location.host);
   const linked = others.filter((_, index) => index % Math.ceil(others.length / MAX_LINKED_NODE_COUNT) === 0);
   updateContent("error",
@@ -54,12 +55,12 @@ function renderPage() {
   const isSelected = (element) => element.id === selectedID;
   if (status) {
     // Ages use the server's clock, because the browser's may be wrong.
-    renderSummary(status, attempts, Date.now() + (latency ? Date.parse(latency.time) - sources.latency.refreshTime : 0));
+    if (!sources.status.error) renderSummary(status, attempts, Date.now() + (latency ? Date.parse(latency.time) - sources.latency.refreshTime : 0));
     renderActivity(status, sources.restores.data ?? []);
     renderNodes(status);
     updateContent("refresh-time", `as of ${formatDateTime(sources.status.refreshTime)} UTC`);
   }
-  if (sources.status.error && !status) renderUnknownHealth();
+  if (sources.status.error) renderUnknownHealth();
   renderSampledNodes(sources.status.error && !sources.latency.error ? latency?.nodes : null);
   if (sources.restores.data) renderRestores(sources.restores.data);
   if (latency) renderLatency(latency, attempts);

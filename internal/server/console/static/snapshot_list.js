@@ -9,7 +9,7 @@ const describeKind = (snapshot) => (snapshot.is_held ? `${snapshot.kind}, held` 
 
 function matchesWords(snapshot, words) {
   const text = [`${formatDateTime(snapshot.cut_time).replace(" ", "t")}z utc`, new Date(snapshot.cut_time).toISOString(), `@${snapshot.cut_time}`,
-    snapshot.id, describeKind(snapshot), snapshot.state].join(" ").toLowerCase();
+    snapshot.id, describeKind(snapshot), snapshot.state ?? "complete"].join(" ").toLowerCase();
   return words.every((word) => text.includes(word));
 }
 

@@ -72,6 +72,7 @@ size of their blocks, and charging a request for each of its copies, are the nex
 | A quarter to a half | The engine: half of it for unflushed writes, and the rest for cached rows, blocks and Bloom filters |
 | 1/8 | Requests and replies of clients |
 | 1/8 | Replication: proposals, log entries and their index |
+| 1/8, and at least 64 MiB | Messages that wait to be written to peers |
 | 1/16 | Writes that are being applied |
 | 1/16 | Intents of pending transactions. While it is full, a shard with more than an equal share answers new transactions with `TRYAGAIN`. |
 | 1/16 | Buffers of backup uploads and of the repository scrub |

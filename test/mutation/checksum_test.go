@@ -6,8 +6,8 @@ func init() {
 	simulated := []mutant{
 		{"term of a direct write", kv + "votes.go", "m.records.countPart(c.action.Key)", "", ledgerTests},
 		{"stored sum", kv + "machine.go", "m.records.storeSum()", "", ledgerTests},
-		{"correction for an intent", record + "cut_checksum.go", "sum += grant.computeTerm()", "", ledgerTests},
-		{"correction for a staged record", record + "cut_checksum.go", "sum -= grant.computeTerm()", "", ledgerTests},
+		{"correction for an intent", record + "cut_checksum.go", "sum += terms.pendingSum", "", ledgerTests},
+		{"correction for a staged record", record + "cut_checksum.go", "sum -= terms.appliedSum", "", ledgerTests},
 		{"single count of a member's sum", barrier + "checksum.go", "member.hasSum = true", "", ledgerTests},
 		{"flag of counted attempts", "internal/shard/txn/checksum.go", "c.lastSequence |= record.CountedFlag", "", restoreSeeds},
 		{"total of a restored cut", "internal/backup/restore/checksum.go", "record.ComputeShare(*r.TransactionChecksum,", "record.ComputeShare(0,", restoreSeeds},

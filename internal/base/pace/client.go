@@ -13,6 +13,8 @@ const (
 	usageInterval    = 200 * time.Millisecond
 	// A window admits one write of any size from an idle client for each costPerIdleClient of its lowest limit.
 	costPerIdleClient = TransferCost
+	// Heavy ones may fill it only to maxIdleExcessFactor times its limit, because all their copies take memory.
+	maxIdleExcessFactor = 4
 	// A barrier exempts writes from minHeavyCost on only up to half of the limit, which is what the longest hold could finish.
 	minHeavyCost = 8 * TransferCost
 )
@@ -39,6 +41,8 @@ type Client struct {
 	usage usage
 	// waiter is nil unless a write of the client waits.
 	waiter *waiter
+	// waitCount is the number of its goroutines that wait.
+	waitCount int
 }
 
 // usage has the admitted cost of a client since startTime, and that of the node until then.
@@ -147,12 +151,19 @@ func (c *Client) hasRoom(now time.Duration, w *window, cost int) bool {
 	case w.cost < limit && w.waiters.Len() == 0:
 	case c.creditWindow == w && c.creditCost > 0:
 	case c.cost <= c.getShare(now, w) && (c.cost == cost || c.isLight(now) || !w.isBlocked(now, cost)):
-	case c.cost == cost && w.writeCount*costPerIdleClient < min(limit, int(a.getBounds(now, w).minLimit)):
+	case c.cost == cost && w.writeCount*costPerIdleClient < min(limit, int(a.getBounds(now, w).minLimit)) &&
+		(cost < minHeavyCost || w.cost+cost <= maxIdleExcessFactor*limit):
+	case c.cost == cost && w.isShared && a.hasUnpipelinedReserve(now, limit, cost):
 	case a.isExemptForBarrier(now) && (cost < minHeavyCost || w.cost+cost <= limit*3/2):
 	default:
 		return false
 	}
 	return true
+}
+
+// hasUnpipelinedReserve reports whether the only write of a client passes the pipelines that alone fill the limit of the node.
+func (a *AdmissionController) hasUnpipelinedReserve(now time.Duration, limit, cost int) bool {
+	return a.node.cost-a.unpipelinedCost >= limit && a.unpipelinedCost+cost <= minBurstLimit && !a.isNetworkLimited(now)
 }
 
 func (c *Client) startWrite(now time.Duration, w *window, cost int) {
@@ -192,8 +203,8 @@ func (c *Client) TryAdmit(permit *Permit, write *Write) bool {
 	for _, w := range permit.listWindows() {
 		c.startWrite(now, w, write.Cost)
 	}
-	c.recordAdmission(now, write.Cost)
-	permit.client, permit.cost, permit.startTime = c, write.Cost, now
+	permit.client, permit.cost = c, write.Cost
+	permit.start(now)
 	return true
 }
 
@@ -231,8 +242,7 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 			return ErrOverloaded
 		}
 	}
-	permit.startTime = now
-	c.recordAdmission(now, write.Cost)
+	permit.start(now)
 	return nil
 }
 
@@ -249,7 +259,7 @@ func (c *Client) noteWait(now, duration time.Duration) {
 func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	a := c.controller
 	a.mutex.Lock()
-	a.contention.waiterCount++
+	c.addWaits(1)
 	a.mutex.Unlock()
 	waitStartTime := a.getTime()
 	wait()
@@ -258,8 +268,8 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	defer a.mutex.Unlock()
 	c.isPipelined = true
 	c.noteWait(now, now-waitStartTime)
-	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), false)
-	a.contention.waiterCount--
+	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), waitPipelineDepth)
+	c.addWaits(-1)
 	if hasTimedOut {
 		a.recordRefusals(1)
 		return ErrShareExceeded
@@ -267,19 +277,25 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	return nil
 }
 
-// mayWait reports whether write, whose cost is included in c.cost, still waits for w. A pipelined plain
-// write has no timeout unless w is stalled, because bulk loaders do not resend.
+func (c *Client) addWaits(count int) {
+	c.controller.contention.waiterCount += min(c.waitCount+count, 1) - min(c.waitCount, 1)
+	c.waitCount += count
+}
+
+// mayWait reports whether write, whose cost is included in c.cost, still waits for w.
 func (c *Client) mayWait(now time.Duration, w *window, write *Write, arrivalTime time.Duration) bool {
 	a := c.controller
 	a.noteDelayedWrite(now, w)
 	if c.cost == write.Cost && (!c.isPipelined || w.isStalled(now) || a.isNetworkLimited(now)) {
-		return !a.contention.observeWait(now, now-arrivalTime, true)
-	}
-	if write.IsPlain && !w.isStalled(now) {
-		return true
+		return !a.contention.observeWait(now, now-arrivalTime, waitIdle)
 	}
 	isBlocked := w.isBlocked(now, write.Cost) && now-w.progressTime >= idleClientTimeout && !a.isBarrierBacklog(now)
-	return !a.contention.observeWait(now, now-arrivalTime, false) && !isBlocked
+	if write.IsPlain { // A bulk load outlasts a slow sync.
+		isBlocked = isBlocked && w.isStalled(now)
+	}
+	// A bulk load is slowed down only by its own writes.
+	isExcluded := c.cost == write.Cost && now-arrivalTime >= idleClientTimeout
+	return !a.contention.observeWait(now, now-arrivalTime, waitPipelined) && !isBlocked && !isExcluded
 }
 
 // waitForGrant reports whether w has counted the write. It releases the mutex while it waits.
@@ -294,11 +310,14 @@ func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTim
 	if c.cost == cost && a.contention.isLasting(now) {
 		w.waiters.MoveToFront(waiting.element) // In order of arrival, every admitted write would wait for its whole timeout.
 	}
-	a.contention.waiterCount++
+	c.addWaits(1)
 	delayedWritesCounter.Inc()
 	w.grantWaiters(now)
-	for deadline := now + maxWaitDuration; !waiting.isGranted && now < deadline && c.mayWait(now, w, write, arrivalTime); {
+	for deadline := now + maxWaitDuration; !waiting.isGranted && now < deadline && !c.hasRoom(now, w, cost) && c.mayWait(now, w, write, arrivalTime); {
 		checkDelay := computeCheckDelay(now-arrivalTime, c.cost == cost)
+		if now < w.pauseEndTime {
+			checkDelay = min(checkDelay, w.pauseEndTime-now)
+		}
 		a.mutex.Unlock()
 		select {
 		case <-waiting.granted:
@@ -309,7 +328,7 @@ func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTim
 		w.grantWaiters(now) // No write finishes when a pause ends.
 	}
 	waiting.remove()
-	a.contention.waiterCount--
+	c.addWaits(-1)
 	return waiting.isGranted || c.tryStartWrite(now, w, cost)
 }
 

@@ -7,11 +7,11 @@ const (
 	// which costs as many packets as a success. pipelineTimeout applies behind earlier writes of its client,
 	// whose replies need the rest of the 100 ms within which a write is answered.
 	idleClientTimeout, pipelineTimeout = 85 * time.Millisecond, 10 * time.Millisecond
-	// maxBulkClientCount waiting clients are a bulk load, which is never refused.
+	// maxBulkClientCount waiting clients are a bulk load, which is slowed down in place of refusals, because loaders do not resend.
 	maxBulkClientCount = 2
 	// A burst lasts up to maxBurstDuration, and a gap of maxContentionGap ends it.
-	maxBurstDuration, maxContentionGap = time.Second, 250 * time.Millisecond
-	// maxBacklogDelay is the longest wait in a bounded backlog, such as that of a closed loop with deep pipelines.
+	maxBurstDuration, maxContentionGap = 250 * time.Millisecond, 250 * time.Millisecond
+	// maxBacklogDelay is the longest wait behind a full pipeline, as in a closed loop that exceeds its depth.
 	maxBacklogDelay = time.Second
 	// maxWaitDuration ends any wait for one window, also that of a bulk load. It exceeds the 1.5 s after which
 	// a write in progress times out and frees its room.
@@ -22,10 +22,9 @@ const (
 	maxAdmissionBalance = 2048
 )
 
-// contention tells a lasting overload from a burst, a bulk load and a bounded backlog. In those, a
-// client with writes in progress is only slowed down. It reads no clock.
+// contention decides when a waiting write is refused, and tells a lasting overload from a burst. It reads no clock.
 type contention struct {
-	// waiterCount sums the waiters of all windows.
+	// waiterCount is the number of clients that wait.
 	waiterCount int
 	// manyWaits has more waiting clients than a bulk load.
 	manyWaits       period
@@ -34,21 +33,34 @@ type contention struct {
 	admissionBalance int
 }
 
+// waitKind says what a write waits for.
+type waitKind uint8
+
+const (
+	// waitIdle is a wait for a window, by a client that has no other write.
+	waitIdle waitKind = iota
+	// waitPipelined is a wait for a window, by a client that has other writes.
+	waitPipelined
+	// waitPipelineDepth is a wait for the client's own writes, at the maximum depth of its pipeline.
+	waitPipelineDepth
+)
+
 // observeWait records that a write has no room, delay after its arrival, and reports whether it must be refused.
-// isIdle means that its client has no other write.
-func (c *contention) observeWait(now, delay time.Duration, isIdle bool) (hasTimedOut bool) {
+func (c *contention) observeWait(now, delay time.Duration, kind waitKind) (hasTimedOut bool) {
 	if c.waiterCount > maxBulkClientCount {
 		c.manyWaits.extend(now)
 	}
 	switch {
-	case isIdle:
+	case kind == waitIdle:
 		return delay >= idleClientTimeout
 	case c.isOverloaded(now):
 		hasTimedOut = delay >= pipelineTimeout
+	case kind == waitPipelined:
+		hasTimedOut = delay >= idleClientTimeout && c.manyWaits.hasLasted(now, 0)
 	default:
 		hasTimedOut = delay >= maxBacklogDelay && c.isLasting(now)
 	}
-	if hasTimedOut {
+	if hasTimedOut && c.isLasting(now) {
 		c.overloadEndTime = now + overloadRetention
 	}
 	return hasTimedOut

@@ -76,8 +76,8 @@ func TestEndOfAPauseAdmitsAWaitingWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := New(Options{}).GetAdmission()
 		fillShard(controller, 1).Cancel()
-		controller.shards[1].pauseEndTime, controller.shards[1].progressTime = 100*time.Millisecond, 0
-		expectAdmission(t, startAdmission(controller.NewClient(), newTransfer(1)), 120*time.Millisecond, nil)
+		controller.shards[1].pauseEndTime = 5 * time.Millisecond
+		expectAdmission(t, startAdmission(controller.NewClient(), newTransfer(1)), 20*time.Millisecond, nil)
 	})
 }
 

@@ -52,36 +52,6 @@ func TestKnownIssueStartOfAFloodRefusesALightClient(t *testing.T) {
 	testkit.ExpectFailure(t, violation, `refusals of the light client in the first`)
 }
 
-// Until maxBacklogDelay has passed, an overload cannot be told from a burst.
-func TestKnownIssueFirstRefusalsOfAnOverloadAreLate(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runNodeModel(t, func(_ *testing.T, n *nodeModel) {
-		load := n.addLoad(&resourceModel{shardCount: 30, baseDelay: 5 * time.Millisecond, capacity: 10}, "", 8)
-		load.rate = 30
-		if n.runFor(4 * time.Second); load.maxRefusalDelay > 100*time.Millisecond {
-			violation = fmt.Errorf("slowest refusal = %v, expected at most 100 ms", load.maxRefusalDelay)
-		}
-	})
-	testkit.ExpectFailure(t, violation, `^slowest refusal = 1(\.\d+)?s`)
-}
-
-// Its backlog is bounded, but longer than maxBacklogDelay.
-func TestKnownIssueClosedLoopWithDeepPipelinesIsRefused(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runNodeModel(t, func(_ *testing.T, n *nodeModel) {
-		load := n.addLoad(&resourceModel{shardCount: 30, baseDelay: 5 * time.Millisecond, capacity: 2}, "", 8)
-		load.concurrency = 8192
-		for step := 0; step < 500 && violation == nil; step++ {
-			if n.runFor(10 * time.Millisecond); load.refusedCount > 0 {
-				violation = fmt.Errorf("%d refusals of a closed loop, expected none", load.refusedCount)
-			}
-		}
-	})
-	testkit.ExpectFailure(t, violation, `refusals of a closed loop`)
-}
-
 // Resends and other tenants take processor time from the node, so no cut of its limit shortens its delay.
 func TestRefusingNodeThatIsSlowAtAnyLoadKeepsItsUsualRate(t *testing.T) {
 	t.Parallel()

@@ -38,6 +38,8 @@ type loadModel struct {
 	refusedCount    int
 	maxRefusalDelay time.Duration
 	delays          []time.Duration
+	// maxAdmissionDelay is the longest time from the arrival of a write until its admission.
+	maxAdmissionDelay time.Duration
 }
 
 func (l *loadModel) getP99() time.Duration {
@@ -106,6 +108,7 @@ func (n *nodeModel) readSocket(socket chan time.Time, client *Client, resource *
 		n.mutex.Lock()
 		if err == nil {
 			next.startTime, resource.queue = time.Now(), append(resource.queue, next)
+			load.maxAdmissionDelay = max(load.maxAdmissionDelay, time.Since(arrivalTime))
 		} else {
 			load.pendingCount--
 			load.refusedCount, load.maxRefusalDelay = load.refusedCount+1, max(load.maxRefusalDelay, time.Since(arrivalTime))

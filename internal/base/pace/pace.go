@@ -126,6 +126,22 @@ func (p *Pacer) WaitForBytes(ctx context.Context, priority Priority, byteCount i
 	return sleepOrYield(ctx, p.reserve(time.Now(), priority, byteCount))
 }
 
+// WaitForBytesWithin is WaitForBytes for work that a client waits for. It returns after at most timeout, and
+// forgives the bytes of priority that are not paid for by then.
+func (p *Pacer) WaitForBytesWithin(ctx context.Context, priority Priority, byteCount int, timeout time.Duration) error {
+	if p == nil {
+		return ctx.Err()
+	}
+	now := time.Now()
+	delay := p.reserve(now, priority, byteCount)
+	if delay > timeout {
+		p.mutex.Lock()
+		p.queues[priority].nextStart = p.queues[priority].nextStart.Add(max(timeout, 0) - delay)
+		p.mutex.Unlock()
+	}
+	return sleepOrYield(ctx, min(delay, timeout))
+}
+
 func sleepOrYield(ctx context.Context, delay time.Duration) error {
 	if delay <= 0 {
 		runtime.Gosched()

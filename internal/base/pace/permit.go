@@ -46,6 +46,7 @@ type Permit struct {
 	client            *Client
 	startTime         time.Duration
 	cost, windowCount int
+	isUnpipelined     bool
 	windows           [2*maxTargetCount + 1]*window
 }
 
@@ -62,6 +63,15 @@ func (p *Permit) addWindow(added *window) {
 // writes must acquire them in one order.
 func (p *Permit) sortWindows() {
 	slices.SortFunc(p.listWindows(), func(left, right *window) int { return cmp.Compare(left.rank, right.rank) })
+}
+
+// start follows the acquisition of all windows. The caller holds the mutex.
+func (p *Permit) start(now time.Duration) {
+	p.startTime, p.isUnpipelined = now, p.client.cost == p.cost
+	if p.isUnpipelined {
+		p.client.controller.unpipelinedCost += p.cost
+	}
+	p.client.recordAdmission(now, p.cost)
 }
 
 // Finish ends the write. isDecided means that it was executed, with whatever result.
@@ -103,6 +113,9 @@ func (p *Permit) Cancel() {
 
 // release passes the room of the write on to the waiters of its windows. The caller holds the mutex.
 func (p *Permit) release(now time.Duration) {
+	if p.isUnpipelined {
+		p.isUnpipelined, p.client.controller.unpipelinedCost = false, p.client.controller.unpipelinedCost-p.cost
+	}
 	p.client.addCost(-p.cost)
 	for _, w := range p.listWindows() {
 		w.cost, w.writeCount = w.cost-p.cost, w.writeCount-1

@@ -18,8 +18,8 @@ const (
 	baseDelayRoundTripCount = 3
 	// usualCostInterval is the time constant of usualCost.
 	usualCostInterval = 4 * time.Second
-	// initialLimit admits two full pipelines of transfers. A limit returns to it after limitRetention
-	// without a slow round or a delayed write.
+	// initialLimit admits two full pipelines of transfers. A limit returns to it, or to a higher
+	// targetCost, after limitRetention without a slow round or a delayed write.
 	initialLimit   = 4096 * TransferCost
 	limitRetention = time.Second
 	// remoteLimitRetention applies instead to another node and its shards, which a node of a large cluster rarely uses.
@@ -49,6 +49,10 @@ type window struct {
 	lastDelay      time.Duration
 	meanRate       float64
 	slowRoundCount int
+	// isInSlowStart is set from a rise of baseDelay at the lowest limit until the limit next falls. It doubles meanwhile.
+	isInSlowStart bool
+	// targetCost is the cost in progress at which meanRate would give the target delay of the last round.
+	targetCost float64
 	// usualCost is the mean cost in progress, without queues, of the rounds in which no write has waited.
 	usualCost float64
 	round     round
@@ -100,6 +104,9 @@ func (w *window) getRetention() time.Duration {
 func (w *window) getLimit(now time.Duration) int {
 	if now >= w.limitEndTime {
 		w.limit = initialLimit
+		if now-w.round.startTime < limitRetention {
+			w.limit = max(w.limit, w.targetCost)
+		}
 	}
 	if now < w.pauseEndTime {
 		return 0
@@ -161,12 +168,20 @@ func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	// makes the windows of all nodes that share a bottleneck converge to similar limits.
 	rate := float64(ended.finishedCost) / (now - ended.startTime).Seconds()
 	w.lastDelay, w.meanRate = delay, w.meanRate+(rate-w.meanRate)/4
+	w.targetCost = w.meanRate * targetDelay.Seconds()
 	if !ended.hasDelayedWrite {
 		w.usualCost += (rate*w.baseDelay.Seconds() - w.usualCost) * min(float64(now-ended.startTime)/float64(usualCostInterval), 1)
 	}
 	change := w.meanRate*(targetDelay-delay).Seconds()/2 + allowed.minLimit/16
 	if delay > targetDelay*3/4 { // A change shows only after a whole delay, and would oscillate around the target.
 		change *= min(float64(now-ended.startTime)/float64(targetDelay), 1)
+	}
+	switch {
+	case allowed.isQueueShared:
+	case delay < targetDelay/4: // meanRate lags, and the writes that wait would time out meanwhile.
+		change = max(change, rate*(targetDelay-delay).Seconds()/2)
+	case w.isInSlowStart && delay < w.baseDelay+(targetDelay-w.baseDelay)/4:
+		change = max(change, w.limit*min(float64(now-ended.startTime)/float64(targetDelay), 1))
 	}
 	if ended.sampleCount < minRoundSampleCount { // A few writes may have waited for another of their resources.
 		change = max(change, -min(w.limit, float64(ended.maxCost))/3)
@@ -180,11 +195,12 @@ func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	case change > 0 && ended.hasDelayedWrite:
 		w.limit += min(change, w.limit)
 	case change < 0 && (w.slowRoundCount >= slowRoundThreshold || ended.minDelay > targetDelay):
-		lowered, targetCost := min(w.limit, float64(ended.maxCost))+change, w.meanRate*targetDelay.Seconds()
+		lowered := min(w.limit, float64(ended.maxCost)) + change
 		if ended.sampleCount >= minRoundSampleCount {
-			lowered = min(lowered, targetCost*3/2)
+			lowered = min(lowered, w.targetCost*3/2)
 		}
-		lowered = max(lowered, targetCost*3/4, allowed.minLimit)
+		lowered = max(lowered, w.targetCost*3/4, allowed.minLimit)
+		w.isInSlowStart = w.isInSlowStart && lowered >= w.limit
 		w.limit, w.limitEndTime = min(w.limit, lowered), now+w.getRetention()
 	}
 	w.limit = max(w.limit, allowed.minLimit) // minLimit rises when a congestion or an overload ends.
@@ -209,7 +225,7 @@ func (w *window) updateBaseDelay(now, delay time.Duration, maxCost int, allowed 
 		if allowed.isQueueShared {
 			delay = max(w.baseDelay, w.minLimitDelay)
 		}
-		w.baseDelay = delay
+		w.baseDelay, w.isInSlowStart = delay, true
 	case maxCost <= minLimit && !w.round.hasDelayedWrite && !w.round.hasFailedWrite:
 		w.baseDelay += min(delay-w.baseDelay, minQueueDelay) / 64
 	}

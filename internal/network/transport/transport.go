@@ -24,6 +24,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
@@ -72,6 +73,8 @@ type Options struct {
 	CheckCaller func(caller Caller) (base.NodeID, error)
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
 	IdleTimeout time.Duration
+	// QueueMemory, unless nil, holds the messages that wait to be written to all peers.
+	QueueMemory *memory.Account
 	// maxHandshakeCount lets a test replace computeHandshakeLimit.
 	maxHandshakeCount int
 	// switchTimeout lets a test replace the constant.

@@ -100,10 +100,10 @@ func (c *connection) waitForAdmission(call *call, write *pace.Write, requestCost
 	return err
 }
 
-// waitForCapacity blocks while the pipeline is full. isTransaction describes the call that has filled it.
-func (c *connection) waitForCapacity(isTransaction bool) {
+// waitForCapacity blocks while the pipeline is full. isAdmitted means that an admitted write has filled it.
+func (c *connection) waitForCapacity(isAdmitted bool) {
 	state := &c.admission
-	if isTransaction && c.pipeline.isAtMaxDepth() {
+	if isAdmitted && c.pipeline.isAtMaxDepth() {
 		state.hasWaited, state.nextError = true, state.client.WaitForPipeline(state.backlogTime, c.pipeline.waitForCapacity)
 		return
 	}

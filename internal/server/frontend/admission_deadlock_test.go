@@ -19,6 +19,11 @@ func (f *fixture) lowerLimit() {
 		var permit pace.Permit
 		client.TryAdmit(&permit, &write)
 		time.Sleep(900 * time.Millisecond)
+		for range 100 { // These keep the limit of the node.
+			var fast pace.Permit
+			client.TryAdmit(&fast, &pace.Write{Cost: 1})
+			fast.Finish(true)
+		}
 		permit.Finish(false)
 	}
 }

@@ -11,16 +11,16 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
-// stallShard admits writes to shard 1, which has the key b, and finishes none until it counts as stalled.
-func (f *fixture) stallShard() (cancelWrites func()) {
-	permits, write := make([]pace.Permit, 3000), pace.Write{Cost: pace.TransferCost}
+// fillShard admits writes of cost to shard 1, which has the key b, and finishes none for duration.
+func (f *fixture) fillShard(cost int, duration time.Duration) (cancelWrites func()) {
+	permits, write := make([]pace.Permit, 3000), pace.Write{Cost: cost}
 	write.AddShard(1, 0)
 	for index := range permits {
 		client := f.pacer.GetAdmission().NewClient()
 		client.SetUser("anonymous")
 		client.TryAdmit(&permits[index], &write)
 	}
-	time.Sleep(time.Second)
+	time.Sleep(duration)
 	return func() {
 		for index := range permits {
 			permits[index].Cancel()
@@ -29,15 +29,25 @@ func (f *fixture) stallShard() (cancelWrites func()) {
 }
 
 func TestOverloadedShardRefusesOnlyItsWritesWithin100Milliseconds(t *testing.T) {
-	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
-		cancelWrites, client, startTime := f.stallShard(), f.connect(), time.Now()
-		client.send("SET b 1", "SET b 2", "SET a 1", "GET b").expect("-TRYAGAIN", "-TRYAGAIN", "+OK", `""`)
-		if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
-			t.Errorf("the refusals took %v, expected at most 100 ms", elapsed)
-		}
-		time.AfterFunc(10*time.Millisecond, cancelWrites)
-		client.send("SET b 1", "SET b 2", "SET b 3").expect("+OK", "+OK", "+OK")
-	})
+	for name, fillShard := range map[string]func(*fixture) func(){
+		"stalled": func(f *fixture) func() { return f.fillShard(pace.TransferCost, time.Second) },
+		"full": func(f *fixture) func() {
+			f.lowerLimit()
+			return f.fillShard(1, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+				cancelWrites, client, startTime := fillShard(f), f.connect(), time.Now()
+				client.send("SET b 1", "SET b 2", "SET a 1", "GET b").expect("-TRYAGAIN", "-TRYAGAIN", "+OK", `""`)
+				if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
+					t.Errorf("the refusals took %v, expected at most 100 ms", elapsed)
+				}
+				time.AfterFunc(10*time.Millisecond, cancelWrites)
+				client.send("SET b 1", "SET b 2", "SET b 3").expect("+OK", "+OK", "+OK")
+			})
+		})
+	}
 }
 
 // startTransactions sends count transactions on distinct keys.
@@ -240,6 +250,29 @@ func TestManyFullPipelinesHaveTheirBacklogRefusedExceptItsReads(t *testing.T) {
 		client.expect(slices.Concat(slices.Repeat([]string{"+OK"}, appliedCount), slices.Repeat([]string{"-TRYAGAIN"}, count-appliedCount))...)
 		client.expect("-TRYAGAIN", `"1"`, "-TRYAGAIN", "+PONG", "-ERR")
 		client.send("SET other 2").expect("+OK")
+	})
+}
+
+func TestRefusedBacklogKeepsTheOrderOfRepliesAndAnswersItsReads(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		client := f.connect()
+		client.send("SET read 1").expect("+OK")
+		f.store.hold()
+		for _, prefix := range []string{"a", "e", "f", "g", "h", "i"} {
+			f.startTransactions(prefix, DefaultLimits.MaxPipelineDepth-1)
+		}
+		// Each of these takes a sixteenth of the node's limit, so the last one exceeds any share.
+		for index := range 10 {
+			client.send("MSET" + strings.Repeat(fmt.Sprintf(" wide%d 1", index), 512))
+		}
+		client.send("SET wide9 2", "TXN id SET other 1", "GET read", "SET other 2", "PING", "SET other")
+		time.Sleep(100 * time.Millisecond)
+		f.store.release()
+		client.expect("+OK", "", "", "", "", "", "", "", "", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", `"1"`, "-TRYAGAIN", "+PONG", "-ERR")
+		if value := f.store.values["wide9"]; value != nil {
+			t.Errorf("wide9 = %q, expected no write behind the refused one", value)
+		}
+		client.send("SET other 3").expect("+OK")
 	})
 }
 

@@ -41,6 +41,7 @@ type connection struct {
 	cancel                context.CancelFunc
 	pipeline              pipeline
 	memoryBytes           atomic.Int64
+	lastValueBytes        atomic.Int64  // see txn.Read
 	readCount             atomic.Uint64 // number of the last socket read; see countRead
 	isAborted             atomic.Bool
 	readStall, writeStall stallTimer
@@ -243,7 +244,7 @@ func (c *connection) enqueue(call *call) {
 			call.setError(err)
 		}
 	}
-	isFull, isTransaction := false, call.kind == callTransaction && call.isWrite
+	isFull, isAdmitted := false, call.kind != callLocal && call.isWrite
 	if call.kind == callLocal {
 		isFull = c.pipeline.add(call)
 	} else {
@@ -254,7 +255,7 @@ func (c *connection) enqueue(call *call) {
 	}
 	if isFull {
 		c.releaseCopyReservation()
-		c.waitForCapacity(isTransaction)
+		c.waitForCapacity(isAdmitted)
 	}
 }
 

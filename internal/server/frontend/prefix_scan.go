@@ -2,7 +2,9 @@ package frontend
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -33,6 +35,19 @@ func parsePrefixScan(arguments [][]byte) (scan *kv.PrefixScan, err error) {
 	return scan, err
 }
 
+// findLastWrite returns the sequence number of the last unfinished write that may use a key in slot, or 0.
+func (p *pipeline) findLastWrite(slot base.Slot) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isInSlot := func(use keyUse) bool { return use.hasSlot && use.slot == slot }
+	for sequence := p.lastSequence; sequence > p.finishedSequence.Load(); sequence-- {
+		if call := p.findUnfinished(sequence); call != nil && call.isWrite && (call.slot == slot || slices.ContainsFunc(call.keyUses, isInSlot)) {
+			return sequence
+		}
+	}
+	return 0
+}
+
 func handlePrefixScan(c *connection, call *call, arguments [][]byte) error {
 	scan, err := parsePrefixScan(arguments)
 	if err != nil {
@@ -45,8 +60,7 @@ func handlePrefixScan(c *connection, call *call, arguments [][]byte) error {
 	if err := c.waitForScanTurn(); err != nil {
 		return err
 	}
-	// Its keys are unknown, so it follows all earlier writes of the connection.
-	c.waitForCalls(c.order.lastSequence)
+	c.waitForCalls(c.pipeline.findLastWrite(slot))
 	call.request.Group, err = c.route(slot)
 	if err != nil {
 		call.keyUses = append(call.keyUses, keyUse{hash: untrackedKeysHash})

@@ -75,6 +75,7 @@ func (s *submitter) beginTransaction(call *call) {
 		pipeline.resolvePredecessors(call)
 	}
 	s.hasUnflushedTransactions, call.transaction.Permit = true, &call.permit
+	call.transaction.LastValueBytes = &s.connection.lastValueBytes
 	pipeline.recordStarted(sequence, s.connection.server.transactions.Begin(&call.transaction))
 }
 

@@ -3,6 +3,7 @@ package frontend
 import (
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,7 +45,14 @@ func growReceiveBuffer(socket net.Conn) {
 func getTotalReceivedBytes(socket net.Conn) uint64 { return readTCPInfo(socket).Bytes_received }
 
 // getTotalSentBytes is getTotalReceivedBytes, but isKnown only if a full receive buffer holds back none at the peer.
+// Linux keeps the window open while half of that buffer is free. tcpi_rcv_wnd would be exact, but needs Linux 6.2.
 func getTotalSentBytes(socket net.Conn) (byteCount uint64, isKnown bool) {
-	info := readTCPInfo(socket)
-	return info.Bytes_received, info.Rcv_wnd > info.Rcv_mss
+	byteCount = getTotalReceivedBytes(socket)
+	useDescriptor(socket, func(descriptor int) {
+		var usage [unix.SK_MEMINFO_VARS]uint32
+		size := uint32(unsafe.Sizeof(usage))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&usage)), uintptr(unsafe.Pointer(&size)), 0)
+		isKnown = errno == 0 && usage[unix.SK_MEMINFO_RMEM_ALLOC] < usage[unix.SK_MEMINFO_RCVBUF]/2
+	})
+	return byteCount, isKnown
 }

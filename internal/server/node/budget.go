@@ -20,6 +20,8 @@ const (
 	// maxFixedHeapBytes covers the runtime's metadata, and the copies of one request of the largest size at each
 	// stage of the write path. A small budget cannot spare that much.
 	maxFixedHeapBytes = 104 << 20
+	// minLinkBytes lets one link fill its queue of 32 MiB.
+	minLinkBytes = 64 << 20
 )
 
 // Budget divides Config.MemoryBytes. The remainder is for the memtables that pins retain, and
@@ -41,6 +43,8 @@ type Budget struct {
 	Transfers *memory.Account
 	// Backup holds the buffers of uploads to the repository and of its scrub.
 	Backup *memory.Account
+	// Links holds the messages that wait to be written to peers.
+	Links *memory.Account
 }
 
 func newBudget(memoryBytes int64) Budget {
@@ -52,6 +56,7 @@ func newBudget(memoryBytes int64) Budget {
 		Intents:      memory.NewAccount(memoryBytes / 16),
 		Transactions: memory.NewAccount(memoryBytes / 32),
 		Backup:       memory.NewAccount(memoryBytes / 16),
+		Links:        memory.NewAccount(max(memoryBytes/8, minLinkBytes)),
 		Transfers:    memory.NewAccount(memoryBytes / 32),
 	}
 }

@@ -105,25 +105,32 @@ func (q *ChecksumQuery) ReadAnswer(cut Cut) (answer ChecksumAnswer, err error) {
 // sendQueries returns AnswerChecksumQueries of the same cut, and is called twice. A later state of any
 // shard would give a wrong total.
 func ComputeChecksum(states []*ShardState, sendQueries func([]ChecksumQuery) ([]ChecksumAnswer, error)) (sum Checksum, err error) {
-	var grants []countedGrant
+	// The grants of one attempt share its queries, whose number would otherwise be the square of its participants.
+	var attempts []attemptTerms
+	var recordQueries []ChecksumQuery
+	indexes := map[attemptID]int{}
 	for _, state := range states {
 		sum += state.Header.TransactionSum
-		grants = append(grants, state.countedGrants...)
-	}
-	recordQueries := make([]ChecksumQuery, len(grants))
-	for index, grant := range grants {
-		homeSlot := base.ComputeSlot(grant.id)
-		recordQueries[index] = ChecksumQuery{Kind: queryRecord, Slot: homeSlot, HomeSlot: homeSlot, Attempt: grant.attempt, ID: grant.id}
+		for _, grant := range state.countedGrants {
+			key := attemptID{string(grant.id), grant.attempt}
+			index, isKnown := indexes[key]
+			if !isKnown {
+				homeSlot := base.ComputeSlot(grant.id)
+				index, indexes[key], attempts = len(attempts), len(attempts), append(attempts, attemptTerms{})
+				recordQueries = append(recordQueries, ChecksumQuery{Kind: queryRecord, Slot: homeSlot, HomeSlot: homeSlot, Attempt: grant.attempt, ID: grant.id})
+			}
+			attempts[index].addGrant(&grant)
+		}
 	}
 	records, err := sendQueries(recordQueries)
 	if err != nil {
 		return 0, err
 	}
 	var voteQueries []ChecksumQuery
-	for index, grant := range grants {
-		if grant.isApplied {
+	for index, query := range recordQueries {
+		if attempts[index].hasAppliedGrant {
 			for _, slot := range records[index].StagedSlots {
-				voteQueries = append(voteQueries, ChecksumQuery{Kind: queryVote, Slot: slot, HomeSlot: recordQueries[index].HomeSlot, Attempt: grant.attempt})
+				voteQueries = append(voteQueries, ChecksumQuery{Kind: queryVote, Slot: slot, HomeSlot: query.HomeSlot, Attempt: query.Attempt})
 			}
 		}
 	}
@@ -131,18 +138,37 @@ func ComputeChecksum(states []*ShardState, sendQueries func([]ChecksumQuery) ([]
 	if err != nil {
 		return 0, err
 	}
-	for index, grant := range grants {
-		if !grant.isApplied && records[index].IsCommitted {
-			sum += grant.computeTerm()
+	for index, terms := range attempts {
+		if records[index].IsCommitted {
+			sum += terms.pendingSum
 		}
-		if voteCount := len(records[index].StagedSlots); grant.isApplied && voteCount > 0 {
+		if voteCount := len(records[index].StagedSlots); terms.hasAppliedGrant && voteCount > 0 {
 			if !slices.ContainsFunc(votes[:voteCount], func(vote ChecksumAnswer) bool { return !vote.IsGranted }) {
-				sum -= grant.computeTerm()
+				sum -= terms.appliedSum
 			}
 			votes = votes[voteCount:]
 		}
 	}
 	return sum, nil
+}
+
+type attemptID struct {
+	id      string
+	attempt Attempt
+}
+
+// attemptTerms sums the terms of the grants of one attempt.
+type attemptTerms struct {
+	pendingSum, appliedSum Checksum
+	hasAppliedGrant        bool
+}
+
+func (t *attemptTerms) addGrant(grant *countedGrant) {
+	if grant.isApplied {
+		t.appliedSum, t.hasAppliedGrant = t.appliedSum+grant.computeTerm(), true
+	} else {
+		t.pendingSum += grant.computeTerm()
+	}
 }
 
 // ComputeCutChecksum is ComputeChecksum for a caller that can read all shards of cut.

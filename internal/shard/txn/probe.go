@@ -21,6 +21,11 @@ const (
 	probeResendTickCount, probeResendInterval = 2, 50 * time.Millisecond
 	// probeSweepInterval is the least time between two runs of probeAllIntents.
 	probeSweepInterval = 500 * time.Millisecond
+	// An answer after lateAnswerDelay, but within the longest timeout, shows a slow node or link on the path of a probe. Plain reads
+	// then get the longest timeout: for briefSlownessRetention after one such answer, which also follows a pause, and for
+	// lastingSlownessRetention if a probe that starts meanwhile is answered late too.
+	lateAnswerDelay                                  = (minProbeTickCount - 1) * TickInterval
+	briefSlownessRetention, lastingSlownessRetention = time.Second, 30 * time.Second
 )
 
 // prober asks the homes of intents for their outcomes on behalf of reads.
@@ -28,11 +33,16 @@ type prober struct {
 	*network
 	participant *participant
 	probes      map[uint64]*probe
-	// stalled has the intents whose probe has timed out, until any answer, with the time of the next inquiry.
+	// stalled has the intents whose probe has timed out, until any answer.
 	// A plain read blocks its connection, so it does not wait for them.
-	stalled                      map[intentKey]time.Duration
+	stalled                      map[intentKey]stalledIntent
 	nextSweepTime, nextPruneTime time.Duration
+	// Probes have been answered late since slownessStartTime. That counts until slownessEndTime.
+	slownessStartTime, slownessEndTime time.Duration
 }
+
+// stalledIntent has the start of the probe that has timed out, and the time of the next inquiry.
+type stalledIntent struct{ startTime, resendTime time.Duration }
 
 type intentKey struct {
 	group base.GroupID
@@ -46,7 +56,7 @@ type probe struct {
 	missingCount           int
 	hasCommit, isPlainRead bool
 	tickCount, tickLimit   int
-	resendTime             time.Duration
+	startTime, resendTime  time.Duration
 	done                   func(hasCommit bool, err error)
 }
 
@@ -55,10 +65,10 @@ func (p *prober) startPlainProbe(group base.GroupID, intents []kv.Pending, done 
 	hasStalledIntent := false
 	for index := range intents {
 		key := intentKey{group, intents[index].Key}
-		resendTime, isStalled := p.stalled[key]
+		stalled, isStalled := p.stalled[key]
 		hasStalledIntent = hasStalledIntent || isStalled
-		if isStalled && p.now >= resendTime {
-			p.stalled[key] = p.now + probeResendInterval
+		if isStalled && p.now >= stalled.resendTime {
+			p.stalled[key] = stalledIntent{stalled.startTime, p.now + probeResendInterval}
 			p.sendInquiry(group, &intents[index], inquiry{probeNumber: p.allocateSequence()}, true)
 		}
 	}
@@ -76,7 +86,8 @@ func (p *prober) startProbe(group base.GroupID, intents []kv.Pending, done func(
 	probeCounter.Add(float64(len(intents)))
 	number := p.allocateSequence()
 	p.probes[number] = &probe{
-		group: group, intents: intents, isAnswered: make([]bool, len(intents)), missingCount: len(intents), tickLimit: maxProbeTickCount, done: done,
+		group: group, intents: intents, isAnswered: make([]bool, len(intents)), missingCount: len(intents), tickLimit: maxProbeTickCount,
+		startTime: p.now, done: done,
 	}
 	p.sendProbe(number, false)
 	return p.probes[number]
@@ -93,7 +104,10 @@ func (p *prober) sendProbe(number uint64, isBroadcast bool) {
 
 // handleAnswer handles the answer to any inquiry.
 func (p *prober) handleAnswer(received *message) {
-	delete(p.stalled, intentKey{received.group, received.key})
+	if stalled, isStalled := p.stalled[intentKey{received.group, received.key}]; isStalled {
+		delete(p.stalled, intentKey{received.group, received.key})
+		p.observeAnswerDelay(stalled.startTime)
+	}
 	isCommitted, hasIntent := received.flags&flagCommitted != 0, !received.inquiry.isStatusProbe()
 	if hasIntent && received.flags&(flagCommitted|flagAborted) != 0 {
 		p.participant.storeOutcome(received.group, received.key, received.id, isCommitted)
@@ -111,9 +125,21 @@ func (p *prober) handleAnswer(received *message) {
 	}
 	running.isAnswered[index], running.hasCommit = true, running.hasCommit || isCommitted
 	running.missingCount--
+	p.observeAnswerDelay(running.startTime)
 	if running.missingCount == 0 {
 		delete(p.probes, received.inquiry.probeNumber)
 		running.done(running.hasCommit, nil)
+	}
+}
+
+// observeAnswerDelay records an answer to a probe from startTime.
+func (p *prober) observeAnswerDelay(startTime time.Duration) {
+	switch delay := p.now - startTime; {
+	case delay < lateAnswerDelay || delay > maxProbeTickCount*TickInterval:
+	case p.now >= p.slownessEndTime:
+		p.slownessStartTime, p.slownessEndTime = p.now, p.now+briefSlownessRetention
+	case startTime >= p.slownessStartTime:
+		p.slownessEndTime = p.now + lastingSlownessRetention
 	}
 }
 
@@ -123,7 +149,7 @@ func (p *prober) tick() (isActive bool) {
 	}
 	if len(p.stalled) > 0 && p.now >= p.nextPruneTime {
 		p.nextPruneTime = p.now + time.Second
-		maps.DeleteFunc(p.stalled, func(stalled intentKey, _ time.Duration) bool {
+		maps.DeleteFunc(p.stalled, func(stalled intentKey, _ stalledIntent) bool {
 			replica, _ := p.getServingReplica(stalled.group)
 			return replica == nil || !replica.IsUndecided(kv.Pending{Key: stalled.key})
 		})
@@ -134,12 +160,15 @@ func (p *prober) tick() (isActive bool) {
 func (p *prober) tickProbe(number uint64) {
 	running := p.probes[number]
 	running.tickCount++
+	if p.now < p.slownessEndTime {
+		running.tickLimit = maxProbeTickCount
+	}
 	switch {
 	case running.tickCount >= running.tickLimit:
 		delete(p.probes, number)
 		for index := range running.intents {
 			if !running.isAnswered[index] && running.isPlainRead {
-				p.stalled[intentKey{running.group, running.intents[index].Key}] = p.now
+				p.stalled[intentKey{running.group, running.intents[index].Key}] = stalledIntent{running.startTime, p.now}
 			}
 		}
 		running.done(false, kv.ErrUndecided)

@@ -2,11 +2,13 @@ package txn
 
 import (
 	"errors"
+	"regexp"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -156,4 +158,48 @@ func TestProbeWaitsLongerOnASlowNetwork(t *testing.T) {
 	if result != nil {
 		t.Errorf("probe error = %v, expected none", result)
 	}
+}
+
+// probeSlowHome starts a transaction of home, and probes its intent on reader. home is silent for delay.
+func probeSlowHome(home, reader *testNode, delay time.Duration) (duration time.Duration, err error) {
+	home.credit(home.findKey()+strconv.Itoa(int(home.now)), reader.findKey())
+	home.runRound()
+	home.isSilent = true
+	startTime := home.now
+	err = errors.New("pending")
+	reader.core.Probe(reader.machine.GetGroup(), reader.listIntents(), func(_ bool, probeErr error) { err, duration = probeErr, home.now-startTime })
+	reader.core.Flush()
+	home.runFor(delay)
+	home.isSilent = false
+	home.runFor(500 * time.Millisecond)
+	return duration, err
+}
+
+func TestProbeWaitsForAHomeThatKeepsAnsweringLate(t *testing.T) {
+	c := newTestCluster(t, 0, 3)
+	home, reader := c.nodes[0], c.nodes[1]
+	probeSlowHome(home, reader, 120*time.Millisecond) // Until its answer, this home looks frozen.
+	for round := range 5 {
+		if _, err := probeSlowHome(home, reader, 120*time.Millisecond); err != nil {
+			t.Errorf("round %d: probe error = %v, expected none", round, err)
+		}
+		c.runFor(10 * time.Second)
+	}
+}
+
+func TestSeparatePausesOfAHomeDoNotExtendTheTimeoutOfProbes(t *testing.T) {
+	c := newTestCluster(t, 0, 3)
+	for round := range 5 {
+		if duration, err := probeSlowHome(c.nodes[0], c.nodes[1], 300*time.Millisecond); !errors.Is(err, kv.ErrUndecided) || duration >= 100*time.Millisecond {
+			t.Errorf("round %d: probe error = %v after %v, expected ErrUndecided within 100 ms", round, err, duration)
+		}
+		c.runFor(time.Second)
+	}
+}
+
+// Within 100 ms, a link that has just become slow cannot be told from a frozen node.
+func TestKnownIssueFirstReadBehindANewlySlowLinkIsRefused(t *testing.T) {
+	c := newTestCluster(t, 0, 3)
+	_, err := probeSlowHome(c.nodes[0], c.nodes[1], 120*time.Millisecond)
+	testkit.ExpectFailure(t, err, "^"+regexp.QuoteMeta(kv.ErrUndecided.Error()))
 }

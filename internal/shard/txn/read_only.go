@@ -2,11 +2,14 @@ package txn
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -26,7 +29,17 @@ const (
 	unreservedBytesPerKey = 1 << 10
 	// maxReservedBytes bounds the larger values of all reads of a node.
 	maxReservedBytes = kv.MaxTransactionReplyBytes
+	// A read bypasses the queue for those if it needs at most 1/bypassDivisor of what is left of maxBypassBytes. So
+	// reads of one size leave room for smaller ones.
+	maxBypassBytes, bypassDivisor = 2 << 20, 8
+	// Reads that have waited for overloadQueueDelay share only half of maxReservedBytes. The node is saturated
+	// then, and small reads wait behind the values in progress.
+	overloadQueueDelay = 100 * time.Millisecond
+	// reservationTimeout leaves a queued read the time for its rounds before prepareTimeout.
+	reservationTimeout = 900 * time.Millisecond
 )
+
+var errReadMemoryFull = fmt.Errorf("other read-only transactions fill the memory for large values: %w", multiraft.ErrNotProposed)
 
 var replyReadTooLarge = kv.NewErrorReply("ERR reply of a read-only TXN exceeds the limit of 16 MiB")
 
@@ -34,14 +47,18 @@ var replyReadTooLarge = kv.NewErrorReply("ERR reply of a read-only TXN exceeds t
 type Read struct {
 	// Done is called once, by the Core.
 	Done func(kv.Reply, error)
+	// LastValueBytes, unless nil, has the size of the large values of the client's last read, and receives that of this one.
+	LastValueBytes *atomic.Int64
 
 	parts      []readPart
 	valueCount int
-	// reservedBytes is its share of reader.reservedBytes. neededBytes is the sum of largeBytes.
-	reservedBytes, neededBytes int
-	number                     uint64
-	round                      uint64
-	startTime                  time.Duration
+	// reservedBytes and bypassBytes are its shares of those of the reader. neededBytes is the sum of largeBytes.
+	reservedBytes, bypassBytes, neededBytes int
+	// queuedBytes is the reservation for which it waits, or 0.
+	queuedBytes int
+	number      uint64
+	round       uint64
+	startTime   time.Duration
 	// missingCount and hasChanged describe the current round. isContended stays set.
 	missingCount            int
 	hasChanged, isContended bool
@@ -86,8 +103,8 @@ type reader struct {
 	*network
 	reads map[uint64]*Read
 	// queued lists the reads whose next round waits for a reservation.
-	queued        []*Read
-	reservedBytes int
+	queued                     []*Read
+	reservedBytes, bypassBytes int
 }
 
 func (r *reader) addRead(read *Read) {
@@ -99,7 +116,19 @@ func (r *reader) addRead(read *Read) {
 			return
 		}
 	}
+	// A first round loads the values to measure them. In an overload, that work would leave none for the reads that have memory.
+	if byteCount := read.estimateBytes(); len(r.queued) > 0 && !r.canBypass(byteCount) {
+		r.queued, read.queuedBytes = append(r.queued, read), byteCount
+		return
+	}
 	r.startRound(read)
+}
+
+func (r *Read) estimateBytes() int {
+	if r.LastValueBytes == nil {
+		return 0
+	}
+	return int(min(r.LastValueBytes.Load(), maxReservedBytes))
 }
 
 func (r *reader) startRound(read *Read) {
@@ -162,13 +191,12 @@ func (r *reader) recordResult(read *Read, source *readPart, reply *message) {
 	case read.neededBytes > kv.MaxTransactionReplyBytes:
 		r.finishRead(read, replyReadTooLarge, nil)
 	case read.missingCount > 0:
-	case read.neededBytes > read.reservedBytes:
+	case read.neededBytes > read.reservedBytes+read.bypassBytes:
 		// It gives up what it has, so that two growing reads cannot wait for each other.
 		for index := range read.parts {
 			read.parts[index].version, read.parts[index].payload = 0, nil
 		}
-		r.queued = append(r.queued, read)
-		r.releaseReservation(read)
+		r.replaceReservation(read)
 	case read.hasChanged:
 		r.startRound(read)
 	default:
@@ -201,21 +229,60 @@ func (r *reader) finishRead(read *Read, reply kv.Reply, err error) {
 			r.sendDeferred(source.target, &end)
 		}
 	}
+	if err == nil {
+		read.recordValueBytes()
+	}
 	read.Done(reply, err)
 	r.releaseReservation(read)
 }
 
+func (r *reader) canBypass(byteCount int) bool {
+	return byteCount <= (maxBypassBytes-r.bypassBytes)/bypassDivisor
+}
+
+// replaceReservation starts the next round of read once it has neededBytes.
+func (r *reader) replaceReservation(read *Read) {
+	read.recordValueBytes()
+	if r.canBypass(read.neededBytes) {
+		r.releaseReservation(read)
+		r.bypassBytes, read.bypassBytes = r.bypassBytes+read.neededBytes, read.neededBytes
+		r.startRound(read)
+		return
+	}
+	index := len(r.queued)
+	if read.reservedBytes > 0 { // It has waited already.
+		index = 0
+	}
+	r.queued, read.queuedBytes = slices.Insert(r.queued, index, read), read.neededBytes
+	r.releaseReservation(read)
+}
+
+func (r *Read) recordValueBytes() {
+	if r.LastValueBytes != nil && r.round > 0 {
+		r.LastValueBytes.Store(int64(r.neededBytes))
+	}
+}
+
 func (r *reader) releaseReservation(read *Read) {
 	r.reservedBytes, read.reservedBytes = r.reservedBytes-read.reservedBytes, 0
+	r.bypassBytes, read.bypassBytes = r.bypassBytes-read.bypassBytes, 0
+	r.startQueuedReads()
+}
+
+func (r *reader) startQueuedReads() {
 	for ; len(r.queued) > 0; r.queued[0], r.queued = nil, r.queued[1:] {
 		next := r.queued[0]
 		if r.reads[next.number] != next {
 			continue
 		}
-		if r.reservedBytes+next.neededBytes > maxReservedBytes {
+		limitBytes := maxReservedBytes
+		if r.now-next.startTime >= overloadQueueDelay {
+			limitBytes /= 2
+		}
+		if r.reservedBytes > 0 && r.reservedBytes+next.queuedBytes > limitBytes {
 			return
 		}
-		r.reservedBytes, next.reservedBytes = r.reservedBytes+next.neededBytes, next.neededBytes
+		r.reservedBytes, next.reservedBytes, next.queuedBytes = r.reservedBytes+next.queuedBytes, next.queuedBytes, 0
 		r.startRound(next)
 	}
 }
@@ -232,7 +299,9 @@ func (r *reader) tick() (isActive bool) {
 				}
 			}
 		}
-		if hasUnavailableShard || r.now-read.startTime >= prepareTimeout {
+		if read.queuedBytes > 0 && r.now-read.startTime >= reservationTimeout {
+			r.finishRead(read, kv.Reply{}, errReadMemoryFull)
+		} else if hasUnavailableShard || r.now-read.startTime >= prepareTimeout {
 			r.finishRead(read, kv.Reply{}, errUnavailable)
 		}
 	}

@@ -112,7 +112,7 @@ func newParticipantRole(node base.NodeID, environment Environment, retention tim
 	n := newNetwork(node, roleParticipant, environment)
 	r := &participantRole{network: n, proposer: &proposer{network: n, queues: map[base.GroupID]*proposalQueue{}, reserves: diskReserves{}}}
 	r.participant = &participant{network: n, proposer: r.proposer, forwarder: forwarder{network: n, pending: map[kv.AttemptKey]pendingForward{}}}
-	r.prober = &prober{network: n, participant: r.participant, probes: map[uint64]*probe{}, stalled: map[intentKey]time.Duration{}}
+	r.prober = &prober{network: n, participant: r.participant, probes: map[uint64]*probe{}, stalled: map[intentKey]stalledIntent{}}
 	r.readServer = &readServer{network: n, prober: r.prober, proposer: r.proposer, sessions: map[sessionKey]*readSession{}}
 	r.orphans = &orphanSearch{network: n}
 	r.reclaimer = &reclaimer{network: n, retention: retention, reserves: r.proposer.reserves}

@@ -65,6 +65,8 @@ type Request struct {
 	Done       multiraft.Completer
 	// Permit, which may be nil, is cancelled if the transaction waits for a locked key. It is not used after Done.
 	Permit *pace.Permit
+	// LastValueBytes is as in Read.
+	LastValueBytes *atomic.Int64
 
 	// Reply is the final outcome of the id or the array of values, if Err is nil.
 	Reply kv.Reply
@@ -129,6 +131,7 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 	var next input
 	if shardCount := s.config.GetTopology().GetShardCount(); request.IsReadOnly {
 		read := NewRead(request.Group, shardCount, request.Steps)
+		read.LastValueBytes = request.LastValueBytes
 		read.Done, next.run = request.finish, func() { s.core.BeginRead(read) }
 	} else {
 		transaction = NewTransaction(request.Group, shardCount, request.ID, request.Steps)

@@ -162,8 +162,10 @@ func (f *fixture) startWideTransactions(prefix string, count, keyCount int, valu
 			commands[index] += fmt.Sprintf(" SET %s%d:%d %s", prefix, index, key, value)
 		}
 	}
-	defer synctest.Wait()
-	return f.connect().send(commands...)
+	client := f.connect()
+	go client.send(commands...) // If a full socket blocked the test, the simulated clock would advance.
+	synctest.Wait()
+	return client
 }
 
 func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {

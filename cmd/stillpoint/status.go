@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
@@ -32,13 +32,9 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		route := health.StatusRoute
-		if *mustBeHealthy {
-			route = health.CheckRoute
-		}
-		status, err := route.Call(command.Context(), client, admin.Empty{})
-		if errors.Is(err, admin.ErrNotFound) { // Releases up to 0.3.0 lack health.CheckRoute.
-			status, err = health.StatusRoute.Call(command.Context(), client, admin.Empty{})
+		status, err := health.StatusRoute.Call(command.Context(), client, admin.Empty{})
+		if err == nil && *mustBeHealthy && status.IsHealthy && status.SupportedClusterVersion.Supports(base.FeatureStatusProbes) {
+			status, err = health.CheckRoute.Call(command.Context(), client, admin.Empty{})
 		}
 		if err != nil {
 			return err

@@ -13,6 +13,9 @@ const (
 	// FeatureReusedIDs is the redo step that replaces the record of an id's earlier use, and keeps that use in the checksum.
 	FeatureReusedIDs Feature = 5
 
+	// FeatureStatusProbes is the admin route that probes the nodes before it reports their health.
+	FeatureStatusProbes Feature = 5
+
 	// FeatureUncommittedIDs is the call that asks a survivor for the transactions after its commit index.
 	FeatureUncommittedIDs Feature = 5
 

@@ -136,6 +136,8 @@ type Target struct {
 	Leader base.NodeID
 	// StateSource, unless 0, is a follower that sends its state to a new replica in place of the leader.
 	StateSource base.ReplicaID
+	// IsUnreplicated is set if the replication factor is 1, so that the clock of a sole voter is that of a majority.
+	IsUnreplicated bool
 }
 
 // ReplicaStatus describes one local replica.

@@ -12,6 +12,7 @@ import (
 
 // Each batch carries its sender's wall clock, and a group's time is one that a majority of its
 // voters is proven to have reached. Network delay can make it lag but never lead, and the group knows a bound of that lag.
+// Only recent batches are such a proof, and a sole voter is no majority unless the replication factor is 1.
 // Clocks are kept as offsets in milliseconds from the local monotonic time.
 
 const (
@@ -52,14 +53,25 @@ func (e *clockEstimate) update() bool {
 }
 
 // clockBounds bounds the offset of a node. A bound of 0 is unknown.
-type clockBounds struct{ lowerBound, upperBound int64 }
+type clockBounds struct {
+	lowerBound, upperBound int64
+	// unconfirmedMillis is how far the recent samples are below lowerBound. Either they were delayed, or the
+	// clock was set back and both bounds are too high by that much.
+	unconfirmedMillis int64
+}
+
+// selectNearest returns the value nearest to offset that bound, which is one of b, may have by now. So the
+// unconfirmed part of a bound can keep an offset from moving back, but cannot move it forward.
+func (b clockBounds) selectNearest(bound, offset int64) int64 {
+	return min(max(offset, bound-b.unconfirmedMillis), bound)
+}
 
 // peerClock bounds the offset of a peer. A batch proves only a lower bound, because it may have been
 // delayed. The echo of a query also proves an upper one.
 type peerClock struct {
 	clockBounds
-	// highestSample is that of the current tick.
-	highestSample int64
+	// highestSample is that of the current tick, and previousSample that of the last tick that had any.
+	highestSample, previousSample int64
 	// reported has the bounds at the last change.
 	reported clockBounds
 }
@@ -67,12 +79,19 @@ type peerClock struct {
 func (t *peerTable) addClockSample(p *peer, wallMillis int64) {
 	clock, sample := &p.clock, wallMillis-t.core.now.Milliseconds()
 	if !p.isHeard {
-		clock.lowerBound = min(clock.lowerBound, t.localClock.offset) // A clock that was ahead may have been corrected.
+		clock.highestSample, clock.previousSample = 0, 0
 	}
 	if sample > clock.upperBound {
 		clock.upperBound = 0
 	}
 	clock.lowerBound, clock.highestSample = max(clock.lowerBound, sample), max(clock.highestSample, sample)
+	clock.updateUnconfirmedMillis()
+}
+
+func (c *peerClock) updateUnconfirmedMillis() {
+	if c.unconfirmedMillis = c.lowerBound - max(c.highestSample, c.previousSample); c.unconfirmedMillis <= clockResolutionMillis {
+		c.unconfirmedMillis = 0
+	}
 }
 
 // handleClockEcho handles the echo of a query, in a batch that was sent at the peer's wallMillis.
@@ -82,7 +101,7 @@ func (t *peerTable) handleClockEcho(p *peer, echo signal, wallMillis int64) {
 	}
 	clock, upperBound := &p.clock, wallMillis-int64(echo.round)+clockResolutionMillis
 	if upperBound < clock.lowerBound {
-		clock.lowerBound = wallMillis - t.core.now.Milliseconds()
+		clock.lowerBound, clock.unconfirmedMillis = wallMillis-t.core.now.Milliseconds(), 0
 	}
 	if clock.upperBound == 0 || upperBound < clock.upperBound {
 		clock.upperBound = upperBound
@@ -96,8 +115,10 @@ func (t *peerTable) updatePeerClock(p *peer) bool {
 	if clock.highestSample != 0 && (clock.highestSample < clock.lowerBound-clockResolutionMillis || !isWithin(clock.lowerBound, clock.upperBound, clockToleranceMillis)) {
 		t.sendSignal(base.NewReplicaID(0, p.id), signal{kind: itemLeaderQuery, group: clockQueryGroup, term: uint64(t.localClock.offset), round: uint64(t.core.now.Milliseconds())})
 	}
-	clock.highestSample = 0
-	if isWithin(clock.lowerBound, clock.reported.lowerBound, clockResolutionMillis) && isWithin(clock.upperBound, clock.reported.upperBound, clockResolutionMillis) {
+	clock.highestSample, clock.previousSample = 0, cmp.Or(clock.highestSample, clock.previousSample)
+	clock.updateUnconfirmedMillis()
+	if isWithin(clock.lowerBound, clock.reported.lowerBound, clockResolutionMillis) && isWithin(clock.upperBound, clock.reported.upperBound, clockResolutionMillis) &&
+		isWithin(clock.unconfirmedMillis, clock.reported.unconfirmedMillis, clockResolutionMillis) {
 		return false
 	}
 	clock.reported = clock.clockBounds
@@ -136,15 +157,52 @@ func (g *groupClock) readMaxLag(now time.Duration, wallTime time.Time) (lagMilli
 }
 
 func (g *groupClock) update(members *membership, getBounds func(base.ReplicaID) clockBounds) {
-	offset := moveOffset(g.offset.Load(), members, func(id base.ReplicaID) int64 { return getBounds(id).lowerBound })
+	previous, previousUpper := g.offset.Load(), cmp.Or(g.upperOffset.Load(), math.MaxInt64)
+	offset := moveOffset(previous, members, func(id base.ReplicaID) int64 {
+		bounds := getBounds(id)
+		return bounds.selectNearest(bounds.lowerBound, previous)
+	})
 	if offset == 0 {
 		return
 	}
-	g.upperOffset.Store(moveOffset(cmp.Or(g.upperOffset.Load(), math.MaxInt64), members, func(id base.ReplicaID) int64 {
+	g.upperOffset.Store(moveOffset(previousUpper, members, func(id base.ReplicaID) int64 {
 		bounds := getBounds(id)
-		return max(bounds.lowerBound, bounds.upperBound)
+		return bounds.selectNearest(max(bounds.lowerBound, bounds.upperBound), previousUpper)
 	}))
 	g.offset.Store(offset)
+}
+
+// updateClock recomputes the time of the group. The sole voter of a re-formed group takes it from the neighborClock.
+func (r *replica) updateClock() {
+	if len(r.membership.voters) != 1 || r.target.IsUnreplicated {
+		r.clock.update(&r.membership, r.core.getClockOffset)
+		return
+	}
+	r.clock.upperOffset.Store(r.core.neighborClock.upperOffset.Load())
+	r.clock.offset.Store(r.core.neighborClock.offset.Load())
+}
+
+// neighborClock is the time of a majority of this node and the peers that it hears. The local clock alone sets it only
+// until the first peer is heard, so it continues with the monotonic time after the loss of all peers.
+type neighborClock struct {
+	groupClock
+	hasHeardPeer bool
+}
+
+func (t *peerTable) updateNeighborClock() {
+	nodes := []base.ReplicaID{base.NewReplicaID(0, t.core.Node)}
+	for _, p := range t.orderedPeers {
+		if p.isHeard {
+			nodes = append(nodes, base.NewReplicaID(0, p.id))
+		}
+	}
+	clock := &t.neighborClock
+	if !clock.hasHeardPeer {
+		*clock = neighborClock{hasHeardPeer: len(nodes) > 1}
+	} else if len(nodes) == 1 {
+		return
+	}
+	clock.update(&membership{voters: nodes, incoming: nodes}, t.getClockOffset)
 }
 
 // moveOffset moves offset only as far as a quorum of voters demands: forward to the latest time that
@@ -165,7 +223,7 @@ func moveOffset(offset int64, members *membership, getOffset func(base.ReplicaID
 
 func (t *peerTable) getClockOffset(id base.ReplicaID) clockBounds {
 	if id.Node() == t.core.Node {
-		return clockBounds{t.localClock.offset, t.localClock.offset}
+		return clockBounds{lowerBound: t.localClock.offset, upperBound: t.localClock.offset}
 	}
 	if p := t.peers[id.Node()]; p != nil && p.isHeard {
 		return p.clock.clockBounds
@@ -179,6 +237,9 @@ func (t *peerTable) updateClockEstimates() bool {
 	hasChanged := t.localClock.update()
 	for _, p := range t.orderedPeers {
 		hasChanged = t.updatePeerClock(p) || hasChanged
+	}
+	if hasChanged {
+		t.updateNeighborClock()
 	}
 	return hasChanged
 }

@@ -118,3 +118,77 @@ func TestGroupTimeAndItsMaxLagEncloseTheCorrectTime(t *testing.T) {
 		})
 	}
 }
+
+// requireTimeError runs c for duration, and checks at each step that both bounds of the group's time on n are off by expected.
+func requireTimeError(c *scriptedCluster, n *scriptedNode, duration, expected time.Duration) {
+	c.t.Helper()
+	for range duration / time.Millisecond {
+		c.runFor(time.Millisecond)
+		millis, _ := n.GetTimeMillis(testGroup)
+		actual := time.UnixMilli(millis).Sub(n.GetWallTime().Add(-n.clockError))
+		maxLagMillis := n.replicas[testGroup].clock.readMaxLag(n.GetElapsed(), n.GetWallTime())
+		if (actual-expected).Abs() > 50*time.Millisecond || maxLagMillis != 0 {
+			c.t.Fatalf("at %v, the time of the group is off by %v with maxLagMillis = %d, expected %v and 0", c.now, actual, maxLagMillis, expected)
+		}
+	}
+}
+
+// At most one clock is wrong at any time, but node 1 has had no echo since node 2 was corrected.
+func TestOutdatedBoundOfAPeerDoesNotAdvanceAGroupsTime(t *testing.T) {
+	for _, isRestarted := range []bool{true, false} {
+		c := newScriptedCluster(t, 1)
+		local, corrected := c.nodes[0], c.nodes[1]
+		corrected.clockError = 24 * time.Hour
+		requireTimeError(c, local, time.Second, 0)
+		c.isCut, corrected.isDead = func(from, to base.NodeID) bool { return from == local.id && to == corrected.id }, isRestarted
+		requireTimeError(c, local, 3*time.Second, 0)
+		corrected.clockError = 0
+		requireTimeError(c, local, time.Second, 0)
+		local.clockError = 24 * time.Hour
+		requireTimeError(c, local, time.Second, 0)
+		if c.isCut = nil; isRestarted {
+			corrected.startCore()
+		}
+		requireTimeError(c, local, 2*time.Second, 0)
+	}
+}
+
+func recoverSoleVoter(c *scriptedCluster, survivor *scriptedNode) {
+	c.t.Helper()
+	must(c.t, survivor.RecoverReplica(testGroup, base.NewReplicaID(2, survivor.id), 1<<40, survivor.states[testGroup].applied, CompleterFunc(func() {})))
+}
+
+func TestWrongClockOfASoleSurvivorDoesNotMoveAGroupsTime(t *testing.T) {
+	for _, clockError := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		c := newScriptedCluster(t, 1)
+		survivor := c.nodes[2]
+		survivor.clockError = clockError
+		c.runFor(time.Second)
+		c.nodes[0].isDead, c.nodes[1].isDead = true, true
+		c.runFor(3 * time.Second)
+		recoverSoleVoter(c, survivor)
+		requireTimeError(c, survivor, 3*time.Second, 0)
+		c.mustWrite(survivor, testGroup, 1)
+	}
+}
+
+func TestRestartedSoleVoterTakesItsTimeFromThePeersOfOtherGroups(t *testing.T) {
+	c := newScriptedCluster(t, 2)
+	survivor := c.nodes[2]
+	recoverSoleVoter(c, survivor)
+	c.runFor(time.Second)
+	survivor.clockError = 24 * time.Hour
+	survivor.startCore()
+	c.runUntil(5*time.Second, "the election", survivor.replicas[testGroup].isLeader)
+	requireTimeError(c, survivor, 2*time.Second, 0)
+}
+
+func TestUnreplicatedGroupFollowsTheClockOfItsVoter(t *testing.T) {
+	c := newScriptedCluster(t, 2)
+	voter := c.nodes[2]
+	recoverSoleVoter(c, voter)
+	voter.clockError = time.Hour
+	c.runFor(time.Second)
+	voter.SetTarget(testGroup, Target{Version: 2, Voters: voter.replicas[testGroup].membership.voters, IsUnreplicated: true})
+	requireTimeError(c, voter, time.Second, time.Hour)
+}

@@ -219,7 +219,7 @@ func (c *Core) runTick() {
 	haveClocksChanged := c.updateClockEstimates()
 	for _, r := range c.ordered {
 		if haveClocksChanged {
-			r.clock.update(&r.membership, c.getClockOffset)
+			r.updateClock()
 		}
 		if r.lag.isReturning() {
 			c.rebuildingUntil = c.now + maxRebuildPause

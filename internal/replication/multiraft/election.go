@@ -226,10 +226,13 @@ func (e *electionTimer) tickFollower() {
 
 // handlePeerChange updates the groups that have a replica on node, which went up or down.
 func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
+	if isUp {
+		c.updateNeighborClock()
+	}
 	for _, r := range c.ordered {
 		id := r.membership.findReplica(node)
-		if isUp && id != 0 {
-			r.clock.update(&r.membership, c.getClockOffset)
+		if isUp && (id != 0 || len(r.membership.voters) == 1) {
+			r.updateClock()
 		}
 		if id != 0 {
 			r.election.voteDeadline = 0

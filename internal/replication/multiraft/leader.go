@@ -54,6 +54,9 @@ func (c *Core) SetTarget(group base.GroupID, target Target) {
 	if r := c.replicas[group]; r != nil {
 		target.Voters = slices.Sorted(slices.Values(target.Voters))
 		r.target = target
+		if len(r.membership.voters) == 1 {
+			r.updateClock()
+		}
 	}
 }
 
@@ -83,7 +86,7 @@ func (l *leadership) startLeading() {
 	*l = leadership{replica: l.replica, electionTime: l.core.now, changeIndex: l.lastIndex + 1}
 	l.quorumChecks.confirmedRounds = l.quorumChecks.confirmedRounds[:0]
 	l.lag.currentVoters, l.lag.requiredIndex, l.lag.nextRequiredIndex = nil, 0, 0
-	l.clock.update(&l.membership, l.core.getClockOffset)
+	l.updateClock()
 	l.lag.checkVoters()
 	if l.group != base.SystemGroup {
 		l.core.Environment.BreakHold()

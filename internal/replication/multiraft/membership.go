@@ -128,7 +128,7 @@ func (r *replica) applyMembershipChange(change raftpb.ConfChangeV2) {
 
 func (r *replica) handleMembershipChange() {
 	r.core.arePeersStale = true
-	r.clock.update(&r.membership, r.core.getClockOffset)
+	r.updateClock()
 	if r.isLeader() {
 		r.lag.currentVoters = slices.DeleteFunc(r.lag.currentVoters, func(id base.ReplicaID) bool { return !slices.Contains(r.membership.voters, id) })
 		r.lag.checkVoters()

@@ -88,6 +88,7 @@ type peerTable struct {
 	arePeersStale bool
 	schedule      roundSchedule
 	localClock    clockEstimate
+	neighborClock neighborClock
 	// initialContacts have checked the disk before the first Flush.
 	initialContacts []base.NodeID
 

@@ -165,7 +165,7 @@ func (d *deleter) advanceCleanup() {
 func (m *Manager) PlanExpiry(now Clock) FindExpired { return m.cleanup.planExpiry(now) }
 
 func (d *deleter) planExpiry(now Clock) FindExpired {
-	c, endTime := &d.catalog, now.Wall
+	c, endTime := &d.catalog, now.Wall.Add(-now.MaxWallLead)
 	if c.Settings.RecoveryInterval != 0 && c.Window.CoveredTime.Before(endTime) {
 		endTime = c.Window.CoveredTime
 	}

@@ -114,3 +114,12 @@ func TestNewRepositoryEndsADecisionThatCannotBePublished(t *testing.T) {
 		c.expectOutcome("request", StateComplete, expected)
 	}
 }
+
+func TestPointsExpireByTheTimeThatAMajorityHasReached(t *testing.T) {
+	c := newTestCluster(t)
+	c.takeSnapshot()
+	expected := c.manager.PlanExpiry(c.now).Before
+	if actual := c.manager.PlanExpiry(Clock{Monotonic: c.now.Monotonic, Wall: c.now.Wall.Add(time.Hour), MaxWallLead: time.Hour}).Before; !actual.Equal(expected) {
+		t.Errorf("Before = %v, expected %v", actual, expected)
+	}
+}

@@ -32,6 +32,8 @@ var (
 type Clock struct {
 	Monotonic time.Duration
 	Wall      time.Time
+	// MaxWallLead is how far Wall is ahead of the time that a majority of the clocks is proven to have reached.
+	MaxWallLead time.Duration
 }
 
 // Cluster is the coordinator's view of the cluster at one time. Its first four fields are those of

@@ -21,7 +21,6 @@ import (
 const (
 	// catalogRetryInterval is the pause before the catalog is read again after an error.
 	catalogRetryInterval    = time.Second
-	maxClockError           = time.Second
 	publicationWaitDuration = 3 * time.Second
 )
 
@@ -58,6 +57,7 @@ type coordinator struct {
 	// isPresenceCheckSlow is set if listing the packs of a cut exceeds maxPresenceCheckDuration.
 	isPresenceCheckSlow atomic.Bool
 	damageTimes         damageTimes
+	wallClock           wallClock
 	// verified is replaced, and damagedParent cleared, when a restore begins.
 	verified      atomic.Pointer[verifiedPieces]
 	damagedParent atomic.Pointer[damagedParent]
@@ -81,6 +81,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	defer c.cancel()
 	c.verified.Store(newVerifiedPieces())
+	c.wallClock.recordedTime = findRecordedTime(&stored)
 	topology := system.GetTopology()
 	c.manager = catalog.NewManager(catalog.Config{
 		Node: s.member.id, Term: system.GetTerm(), Seed: s.config.Seed, GetCluster: c.describeCluster,
@@ -111,20 +112,6 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()
 	c.runScrubSchedule()
-}
-
-func (c *coordinator) readClock() catalog.Clock {
-	return readClockPair(c.getMonotonicTime, c.readWallTime)
-}
-
-// readWallTime uses the time of the system group's majority if this node's is far from it. Otherwise one
-// wrong clock could misdate cuts, and expire every recovery point.
-func (c *coordinator) readWallTime() time.Time {
-	wallTime := fault.Now()
-	if millis, isKnown := c.config.Host.GetTimeMillis(base.SystemGroup); isKnown && wallTime.Sub(time.UnixMilli(millis)).Abs() > maxClockError {
-		wallTime = time.UnixMilli(millis)
-	}
-	return wallTime.UTC()
 }
 
 // describeCluster lists the nodes that are down, slow or short of CPU last, so that they are no relays. They may still lead shards.

@@ -1,0 +1,41 @@
+package snapshot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+)
+
+func TestWallClockSelectsTheCorrectTime(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	// The first three fields are distances from the correct time.
+	for name, test := range map[string]struct{ local, earliest, latest, lastCutAge time.Duration }{
+		"fast local clock and a majority":         {year, 0, 0, 2 * year},
+		"slow local clock and a majority":         {-year, 0, 0, 2 * year},
+		"majority before the last cut":            {0, 0, 0, -time.Hour},
+		"slow peer before the last cut":           {0, -year, 0, time.Second},
+		"slow peer just after the last cut":       {0, -20 * time.Second, 0, 21 * time.Second},
+		"slow peer long after the last cut":       {0, -time.Hour, 0, 24 * time.Hour},
+		"fast peer":                               {0, 0, year, time.Second},
+		"fast peer just before the last cut":      {0, 0, year, -time.Millisecond},
+		"fast peer long after the last cut":       {0, 0, time.Hour, year},
+		"slow local clock before the last cut":    {-20 * time.Second, -20 * time.Second, 0, time.Second},
+		"fast local clock far after the last cut": {time.Hour, 0, time.Hour, time.Second},
+		"delayed messages":                        {0, -3 * time.Second, 3 * time.Second, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			startTime := time.Unix(2e9, 0)
+			var stored catalog.Catalog
+			stored.Snapshots = []catalog.Snapshot{{CutTime: startTime.Add(-test.lastCutAge)}}
+			clock := wallClock{recordedTime: findRecordedTime(&stored)}
+			for _, elapsed := range []time.Duration{0, time.Second, time.Hour, 3 * year} {
+				now := startTime.Add(elapsed)
+				actual := clock.selectTime(catalog.Clock{Monotonic: elapsed, Wall: now.Add(test.local)}, timeBounds{now.Add(test.earliest), now.Add(test.latest)})
+				if !actual.Wall.Equal(now) || actual.MaxWallLead != -test.earliest {
+					t.Fatalf("after %v, Wall is off by %v with MaxWallLead = %v, expected 0 and %v", elapsed, actual.Wall.Sub(now), actual.MaxWallLead, -test.earliest)
+				}
+			}
+		})
+	}
+}

@@ -144,7 +144,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 	operations := request.Operations
 	if check != nil || !isPlainSet(operations, request.Watches) {
 		if slices.ContainsFunc(operations, hasTTL) {
-			operations = extendTTLs(operations, s.host.GetMaxTimeLagMillis(request.Group))
+			operations = extendTTLs(operations, s.GetMaxTimeLagMillis(request.Group))
 		}
 		timeMillis = s.EstimateTimeMillis(request.Group)
 		if timeMillis == 0 {

@@ -64,7 +64,7 @@ func (e *nodeEnvironment) HasBarrierSince(elapsed time.Duration) bool {
 
 // GetMaxTimeLagMillis implements timeLagSource.
 func (e *nodeEnvironment) GetMaxTimeLagMillis(group base.GroupID) int64 {
-	return e.Host.GetMaxTimeLagMillis(group)
+	return e.Store.GetMaxTimeLagMillis(group)
 }
 
 func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {

@@ -173,7 +173,10 @@ func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis 
 	}
 	budget := dueBudget{count: limit, byteCount: maxDueBytes}
 	for _, due := range x.due {
-		budget.chargeEntry(due)
+		// The entries that a caller with a later clock has taken must not keep earlier ones out.
+		if decodeExpiryTime(due) <= clockMillis {
+			budget.chargeEntry(due)
+		}
 	}
 
 	g.mutex.Lock()

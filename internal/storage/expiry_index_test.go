@@ -122,3 +122,28 @@ func TestUnknownDescriptorVersionOrFlagIsNoCorruption(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckWithAFastClockDoesNotHideEarlierKeys(t *testing.T) {
+	const nowMillis, hourMillis = math.MaxInt64 / 2, 3_600_000
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem(), GetExpiry: getTestExpiry})
+	group := mustOpenGroup(t, engine, 1)
+	writeKeys := func(firstNumber int, expiryMillis int64) {
+		batch := group.NewBatch()
+		for number := range expiryCheckCount {
+			batch.Set(formatKey(firstNumber+number), encodeExpiry(expiryMillis))
+		}
+		requireNoError(t, errors.Join(batch.Commit(Applied{Index: group.GetApplied().Index + 1}), engine.Flush()))
+	}
+	writeKeys(0, nowMillis+hourMillis)
+	_, _, err := group.ListDueKeys(nowMillis+hourMillis, expiryCheckCount)
+	requireNoError(t, err)
+	writeKeys(expiryCheckCount, nowMillis)
+	if keys, _, err := group.ListDueKeys(nowMillis, 100); len(keys) != 100 {
+		t.Fatalf("ListDueKeys returned %d keys and %v, expected 100 keys", len(keys), err)
+	}
+	for _, clockMillis := range []int64{nowMillis, nowMillis + hourMillis} {
+		if dueCount, _ := deleteDueKeys(t, group, clockMillis); dueCount != expiryCheckCount {
+			t.Fatalf("due key count = %d, expected %d", dueCount, expiryCheckCount)
+		}
+	}
+}

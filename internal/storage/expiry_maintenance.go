@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
@@ -21,10 +21,10 @@ const (
 )
 
 // checkExpiryIndexes finds the stale entries of groups for which nothing calls ListDueKeys, such as followers.
-// A wrong clock is harmless, because an entry is judged by its record.
+// A wrong clock is harmless, because an entry is judged by its record, and counts towards a limit only once it is due.
 func (e *Engine) checkExpiryIndexes() (err error) {
 	for _, listed := range e.listByKeyspace() {
-		g, clockMillis := listed.group, time.Now().UnixMilli()
+		g, clockMillis := listed.group, fault.Now().UnixMilli()
 		g.mutex.Lock()
 		hasWork := g.damage == nil && (g.expiry.hasDueEntries || min(g.expiry.nextStoredMillis, g.expiry.rewindMillis) <= clockMillis)
 		g.mutex.Unlock()

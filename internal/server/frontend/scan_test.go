@@ -1,11 +1,13 @@
 package frontend
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -22,6 +24,24 @@ func TestScanFailsAtLocalReplicaWithoutLeader(t *testing.T) {
 	client.send(nextCall).expect("-TRYAGAIN")
 	f.cluster.setLeader(4, 1, 4)
 	client.send(nextCall).expect(`*["0" *["4"]]`)
+}
+
+// The replica that the map lists cannot know of that, and omits the shard once another replica leads it.
+func TestNodeCoversTheLeaderlessShardsOfItsSlotMap(t *testing.T) {
+	for _, leaderOfFirstShard := range []base.NodeID{1, 3} {
+		f := newFourNodeFixture(t)
+		f.cluster.setLeader(1, leaderOfFirstShard, 0)
+		editor := f.cluster.GetTopology().Edit()
+		editor.UpdateNode(2, func(node *topology.Node) { node.IsDown = true })
+		f.cluster.topology.Store(editor.Topology)
+		client := f.connect()
+		if reply, err := client.send("CLUSTER SLOTS").replies.ReadReply(); err != nil || !strings.Contains(reply.String(), "node1.invalid") {
+			t.Fatalf("CLUSTER SLOTS = %s, %v, expected it to list node 1", reply, err)
+		}
+		if !f.server.router.coverage.overlaps(base.GetSlotRange(2, 4)) || f.server.router.coverage.overlaps(base.GetSlotRange(3, 4)) {
+			t.Fatal("expected the SCAN of node 1 to cover shard 2, which has no leader, and not shard 3")
+		}
+	}
 }
 
 func TestCoverageLastsTenMinutesAndSurvivesRestart(t *testing.T) {

@@ -60,24 +60,30 @@ type slotMap struct {
 	// leadershipChanges is closed once owners must be computed again.
 	leadershipChanges <-chan struct{}
 	owners            []base.NodeID // indexed by shard id - 1
+	leaderlessShards  []base.ShardID
 	encodings         map[encodingKey][]byte
 }
 
-// findOwner returns the node to which clients should send the commands of shard. Clients require
+// assignOwners sets the node to which clients should send the commands of each shard. Clients require
 // every slot to be listed, so a shard without a leader is given to a replica that can wait for one.
-func (r *router) findOwner(current *topology.Topology, shard base.ShardID) base.NodeID {
-	if leader := r.findLeader(current, shard); leader != 0 {
-		return leader
-	}
-	placement := current.GetShard(shard)
-	if placement.HasTarget(r.self) {
-		if !r.leadership.IsPeerUp(current.GetLeader(shard)) {
-			r.coverage.setShard(current, shard, coverageDuration) // The client will not scan the previous leader.
+//
+// Its next leader may be absent from the map, and another node cannot know that it was listed instead. So the SCAN
+// of this node covers those shards, and this node takes one of them if it would otherwise not be listed.
+func (r *router) assignOwners(m *slotMap) {
+	current := m.topology
+	for shard, placement := range current.Shards {
+		owner := r.findLeader(current, shard)
+		if owner == 0 {
+			m.leaderlessShards, owner = append(m.leaderlessShards, shard), r.self
+			if nodes := placement.ListNodes(); !placement.HasTarget(r.self) {
+				owner = nodes[max(0, slices.IndexFunc(nodes, current.IsUp))]
+			}
 		}
-		return r.self
+		m.owners = append(m.owners, owner)
 	}
-	nodes := placement.ListNodes()
-	return nodes[max(0, slices.IndexFunc(nodes, current.IsUp))]
+	if len(m.leaderlessShards) > 0 && !slices.Contains(m.owners, r.self) && current.GetNode(r.self) != nil {
+		m.owners[m.leaderlessShards[0]-1] = r.self
+	}
 }
 
 // encodeSlotMap returns a shared, read-only reply.
@@ -94,14 +100,15 @@ func (r *router) encodeSlotMap(key encodingKey) ([]byte, error) {
 	changes := r.leadership.Changes()
 	if previous := r.slotMap; previous == nil || previous.topology != current || previous.leadershipChanges != changes {
 		r.slotMap = &slotMap{topology: current, leadershipChanges: changes, encodings: map[encodingKey][]byte{}}
-		for shard := range current.Shards {
-			r.slotMap.owners = append(r.slotMap.owners, r.findOwner(current, shard))
-		}
+		r.assignOwners(r.slotMap)
 		if previous != nil && previous.topology.Version == current.Version && slices.Equal(previous.owners, r.slotMap.owners) {
 			r.slotMap.encodings = previous.encodings
 		}
 	}
 	cached := r.slotMap
+	for _, shard := range cached.leaderlessShards {
+		r.coverage.setShard(current, shard, coverageDuration)
+	}
 	if cached.encodings[key] == nil {
 		switch key.format {
 		case formatSlots:

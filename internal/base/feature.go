@@ -66,7 +66,7 @@ const (
 	FeatureRestoreSpace Feature = 4
 
 	// FeatureRestoreChecks is the public keys in the request for a restore, the statement hash and the full check of a
-	// checkpoint in the request to a staging node, the damaged objects in its answer, and the kept generations.
+	// checkpoint in the request to a staging node, the damaged objects in its answer, the kept generations, and the time at which a chain began.
 	FeatureRestoreChecks Feature = 5
 
 	// FeatureCheckpoints is the local checkpoints, their setting, and the databases that a restore clones from them.

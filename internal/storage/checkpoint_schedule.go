@@ -34,10 +34,37 @@ type CheckpointPolicy struct {
 	MaxDelay time.Duration
 	// A replica whose term exceeds that of its last checkpoint by more than MaxTermGap needs a new one.
 	MaxTermGap uint64
+	// A checkpoint from before MinTime serves no later cut, so a new one is due.
+	MinTime time.Time
 }
 
 // SetCheckpointPolicy applies policy from the next second on. Until its first call, no checkpoint is created or expires.
 func (e *Engine) SetCheckpointPolicy(policy CheckpointPolicy) { e.checkpoints.policy.Store(&policy) }
+
+// FindEarliestCheckpoint returns the oldest checkpoint from which on each moment has a usable one under policy, or nil.
+func (e *Engine) FindEarliestCheckpoint(policy CheckpointPolicy) (earliest *Checkpoint) {
+	later := &Checkpoint{Generation: policy.Generation, Shards: map[base.ShardID]CheckpointShard{}}
+	for _, listed := range e.listShardGroups(policy.Generation) {
+		later.Shards[listed.group.id.Shard()] = CheckpointShard{Term: listed.group.GetApplied().Term}
+	}
+	for _, checkpoint := range slices.Backward(e.ListCheckpoints()) {
+		if checkpoint.Time.Before(policy.MinTime) || checkpoint.computeTermGap(later) > policy.MaxTermGap {
+			break
+		}
+		earliest, later = checkpoint, checkpoint
+	}
+	return earliest
+}
+
+// computeTermGap returns the most terms by which a replica of c has advanced in later.
+func (c *Checkpoint) computeTermGap(later *Checkpoint) (termGap uint64) {
+	for shard, position := range c.Shards {
+		if laterTerm := later.Shards[shard].Term; later.Generation == c.Generation && laterTerm > position.Term {
+			termGap = max(termGap, laterTerm-position.Term)
+		}
+	}
+	return termGap
+}
 
 // checkpointBacklog describes the groups of a generation, relative to its last checkpoint.
 type checkpointBacklog struct {
@@ -118,6 +145,9 @@ func (c *checkpointScheduler) measureBacklog(maxTermGap uint64) checkpointBacklo
 		}
 	}
 	backlog := checkpointBacklog{age: time.Since(c.lastTime), isFirst: last.Number == 0}
+	if policy := c.store.policy.Load(); policy != nil && last.Time.Before(policy.MinTime) && policy.MinTime.Before(time.Now()) {
+		backlog.isFirst = true
+	}
 	var writeIndexSum uint64
 	for _, listed := range e.listShardGroups(c.generation) {
 		g := listed.group

@@ -243,6 +243,30 @@ func TestSkippedTermsMakeACheckpointDueWithoutAWrite(t *testing.T) {
 	}
 }
 
+func TestEarliestCheckpointFollowsSkippedTermsAndNewChains(t *testing.T) {
+	t.Parallel()
+	engine, policy := mustOpenEngine(t, t.TempDir(), Options{}), CheckpointPolicy{Window: time.Minute, Generation: 1, MaxTermGap: 100}
+	expectEarliest := func(expected *Checkpoint) {
+		t.Helper()
+		if earliest := engine.FindEarliestCheckpoint(policy); earliest != expected {
+			t.Fatalf("earliest checkpoint = %+v, expected %+v", earliest, expected)
+		}
+	}
+	first := mustCreateCheckpoint(t, engine)
+	mustCreateCheckpoint(t, engine)
+	expectEarliest(first)
+	group := mustOpenGroup(t, engine, base.NewGroupID(1, 1))
+	requireNoError(t, group.NewBatch().Commit(Applied{Index: group.GetApplied().Index + 1, Term: 200}))
+	expectEarliest(nil)
+	requireNoError(t, errors.Join(engine.Flush(), engine.checkpoints.createCheckpoint(policy)))
+	expectEarliest(engine.ListCheckpoints()[2])
+
+	policy.MinTime = time.Now()
+	expectEarliest(nil)
+	engine.SetCheckpointPolicy(policy)
+	testkit.WaitUntil(t, "a checkpoint follows MinTime without a write", func() bool { return engine.FindEarliestCheckpoint(policy) != nil })
+}
+
 func TestScrubOfACloneFindsDamageAgainAfterARestart(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

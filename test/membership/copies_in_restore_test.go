@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
 
@@ -93,4 +95,34 @@ func TestKnownIssueCopiesFromBeforeAndAfterARestoreDoNotServe(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	testkit.ExpectFailure(t, violation, "^(LOADING|CLUSTERDOWN|TRYAGAIN|MOVED)|connection refused")
+}
+
+// The later copy has erased its shards of generation 1, and has those of a generation 2 that the system group lacks.
+func TestRestoreOverCopiesFromBeforeAndAfterARestoreReusesNoGeneration(t *testing.T) {
+	t.Parallel()
+	u := startForRestore(t)
+	u.MustRunAdmin("restore", "latest", "--replace")
+	u.replaceCopies(u.laterNode)
+	for _, node := range u.Nodes() {
+		u.Must(node.RollBackDisk(node.DataDirectory + "-copy"))
+	}
+	u.acceptDisks(u.Nodes()...)
+	for _, node := range u.Nodes() {
+		if node != u.laterNode {
+			u.Must(node.Start())
+		}
+	}
+	waitForReport(t, u.Cluster)
+	u.Must(u.laterNode.Start())
+	testkit.WaitUntil(t, "the later copy is up", func() bool {
+		return !slices.ContainsFunc(getStatus(t, u.Cluster).Nodes, func(node health.NodeStatus) bool { return node.State != health.StateUp })
+	})
+	u.MustRunAdmin("restore", "latest", "--replace", "--safety-snapshot", "never")
+	if generation := getStatus(t, u.Cluster).Generation; generation <= 2 {
+		t.Errorf("generation = %d, expected one above the later copy's 2", generation)
+	}
+	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
+	if count, err := u.NewClient().Exists(t.Context(), u.keys[0]).Result(); count != 1 {
+		t.Errorf("EXISTS %s = %d, %v, expected 1", u.keys[0], count, err)
+	}
 }

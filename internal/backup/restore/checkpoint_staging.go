@@ -52,7 +52,8 @@ func (j *stagingJob) cloneCheckpoint(ctx context.Context, snapshot *contents.Sna
 
 // mustVerifyCheckpoint reports whether damage that is found after the switch would halt a shard.
 func (j *stagingJob) mustVerifyCheckpoint() bool {
-	return j.request.VerifiesCheckpoint || j.service.Member.GetTopology().ReplicationFactor < minRepairableReplicaCount
+	current := j.service.Member.GetTopology()
+	return j.request.VerifiesCheckpoint || min(current.ReplicationFactor, len(current.Nodes)) < minRepairableReplicaCount
 }
 
 // verifyCheckpoint counts the files of reader as staged while it reads them, so that the job does not look stalled.

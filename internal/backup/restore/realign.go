@@ -24,11 +24,14 @@ func (c *Coordinator) isMisaligned(state storedState) bool {
 	return hasMissedSwitch || state.RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
 }
 
-// endUnknownFences waits for the end of a running restore, because that may need its fence.
+// endUnknownFences waits for the end of a running restore, because that may need its fence. It also skips the
+// generations of the unknown restores, whose replicas and checkpoints a later copy can have with other contents.
 func (s *stateChange) endUnknownFences() {
 	if s.MayHaveUnknownFences && s.getRunning() == nil {
 		s.notice.EndedID = max(s.getLast().ID, s.notice.EndedID) + copiedOperationCount
 		s.notice.UnfenceEpoch, s.MayHaveUnknownFences = s.notice.EndedID, false
+		s.discardRetained()
+		s.LastGeneration = max(s.LastGeneration, s.notice.AbandonedGeneration, 1) + copiedOperationCount
 	}
 }
 

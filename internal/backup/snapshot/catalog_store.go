@@ -120,6 +120,7 @@ func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) 
 		update.RepositoryURL = next.Repository
 	}
 	publishCheckpointWindow(&update, system.GetTopology(), next.Settings.CheckpointWindow)
+	publishChainStart(&update, system.GetTopology(), previous, next)
 	return system.Update(update)
 }
 

@@ -3,15 +3,18 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -19,6 +22,8 @@ import (
 const (
 	// checkpointWindowKey gives every node Settings.CheckpointWindow. It is absent until that first differs from the default.
 	checkpointWindowKey = system.SharedPrefix + "checkpoint-window"
+	// chainStartKey gives every node the last time at which a large shard began a new chain.
+	chainStartKey = system.SharedPrefix + "chain-start"
 	// A node delays each checkpoint by up to checkpointDelayPerNode times the node count, at most maxCheckpointDelay.
 	checkpointDelayPerNode = 300 * time.Millisecond
 	maxCheckpointDelay     = 2 * time.Minute
@@ -32,7 +37,7 @@ type checkpointReport struct {
 	Node            base.NodeID
 	CoordinatorTerm uint64
 	HasShards       bool
-	// EarliestMillis is the Unix time of the node's oldest checkpoint, rounded up, or 0.
+	// EarliestMillis is the Unix time of the node's storage.Engine.FindEarliestCheckpoint, rounded up, or 0.
 	EarliestMillis int64
 }
 
@@ -49,6 +54,45 @@ func publishCheckpointWindow(update *system.Update, current *topology.Topology, 
 	}
 }
 
+// publishChainStart records the time if next has a large base that no increment leads to. A base has no tombstones,
+// so earlier checkpoints cannot serve the cuts that build on it.
+func publishChainStart(update *system.Update, current *topology.Topology, previous, next *catalog.Catalog) {
+	if !current.ClusterVersion.Supports(base.FeatureRestoreChecks) || isSameList(previous.Chains, next.Chains) {
+		return
+	}
+	isSameGeneration := previous.Generation == next.Generation && len(previous.Chains) == len(next.Chains)
+	for index, chain := range next.Chains {
+		isStaged := chain.InheritsBase || chain.MergeIndex <= repository.StagedIndex
+		if !isStaged && chain.Bytes >= contents.MinSkippedBaseBytes && (!isSameGeneration || !continuesChain(previous, index, chain)) {
+			update.Puts = append(update.Puts, system.Put{Key: chainStartKey, Value: time.Now().UTC().AppendFormat(nil, time.RFC3339Nano)})
+			return
+		}
+	}
+}
+
+// continuesChain reports whether increments lead from previous.Chains[index] to chain, as contents.Snapshot.FindDelta needs.
+// With a new base, they do only if a background merge wrote it, and a recovery point has the chain that it replaces.
+func continuesChain(previous *catalog.Catalog, index int, chain catalog.Chain) bool {
+	replaced, decidedIndex := previous.Chains[index], previous.DecidedIndexes[index]
+	if hasSameBase := chain.MergeCount > 0 || chain.BaseTime == replaced.BaseTime && chain.Bytes == replaced.Bytes; hasSameBase {
+		return decidedIndex != 0
+	}
+	// The attempt has replaced the merge's base by its own if the chain no longer overlaps the previous cut.
+	return previous.Settings.RecoveryInterval != 0 && chain.MergeIndex <= decidedIndex && slices.ContainsFunc(previous.Merges, func(merge *catalog.FinishedMerge) bool {
+		return !merge.IsUrgent && slices.ContainsFunc(merge.Results, func(result export.Result) bool { return int(result.ID) == index+1 && result.AfterIndex == 0 })
+	})
+}
+
+func buildCheckpointPolicy(current *topology.Topology) storage.CheckpointPolicy {
+	policy := storage.CheckpointPolicy{Generation: current.Generation, MaxDelay: min(checkpointDelayPerNode*time.Duration(len(current.Nodes)), maxCheckpointDelay)}
+	policy.MaxTermGap = kv.ReformedTermGap - 1                                                 // A restart of all nodes skips as many terms as `shard recover` does.
+	policy.MinTime, _ = time.Parse(time.RFC3339Nano, string(current.Documents[chainStartKey])) // It is zero without the document.
+	if current.RepositoryURL != "" {                                                           // Only a cut makes a checkpoint usable.
+		policy.Window = time.Duration(readCheckpointWindow(current))
+	}
+	return policy
+}
+
 // followCheckpointPolicy passes the window and the generation to the engine, and reports its checkpoints. Their
 // storage.Checkpoint.Epoch is the coordinator's first answer, so every cut with a higher number follows the start of this process.
 func (s *Service) followCheckpointPolicy() {
@@ -60,28 +104,24 @@ func (s *Service) followCheckpointPolicy() {
 			continue
 		}
 		coordinatorID, term := current.GetCoordinator()
-		if report := s.describeCheckpoints(term); report != reported {
+		policy := buildCheckpointPolicy(current)
+		if report := s.describeCheckpoints(policy, term); report != reported {
 			if lastNumber, err := callNode(s.ctx, s, checkpointsMethod, coordinatorID, report); err == nil {
 				reported, epoch = report, cmp.Or(epoch, &lastNumber)
 			}
 		}
-		if epoch == nil {
-			continue
+		if epoch != nil {
+			policy.Epoch = *epoch
+			s.config.Engine.SetCheckpointPolicy(policy)
 		}
-		policy := storage.CheckpointPolicy{Generation: current.Generation, Epoch: *epoch, MaxDelay: min(checkpointDelayPerNode*time.Duration(len(current.Nodes)), maxCheckpointDelay)}
-		policy.MaxTermGap = kv.ReformedTermGap - 1 // A restart of all nodes skips as many terms as `shard recover` does.
-		if current.RepositoryURL != "" {           // Only a cut makes a checkpoint usable.
-			policy.Window = time.Duration(readCheckpointWindow(current))
-		}
-		s.config.Engine.SetCheckpointPolicy(policy)
 	}
 }
 
-func (s *Service) describeCheckpoints(coordinatorTerm uint64) checkpointReport {
+func (s *Service) describeCheckpoints(policy storage.CheckpointPolicy, coordinatorTerm uint64) checkpointReport {
 	groups, _ := s.config.Engine.ListGroups()
 	report := checkpointReport{Node: s.member.id, CoordinatorTerm: coordinatorTerm, HasShards: len(groups) > 0 && groups[len(groups)-1] != base.SystemGroup}
-	if checkpoints := s.config.Engine.ListCheckpoints(); len(checkpoints) > 0 {
-		report.EarliestMillis = checkpoints[0].Time.UnixMilli() + 1
+	if earliest := s.config.Engine.FindEarliestCheckpoint(policy); earliest != nil {
+		report.EarliestMillis = earliest.Time.UnixMilli() + 1
 	}
 	return report
 }

@@ -25,6 +25,8 @@ const (
 	PointVerification = "snapshot.verification"
 
 	verificationRetryInterval = time.Second
+	// recordReadTimeout bounds the coordinator's read of a manifest, or of the next part of its tables.
+	recordReadTimeout = time.Minute
 	// The nodes' pacers alone limit a verification. A node that reads less than minVerifiedBytesPerSecond gets no further batch.
 	maxVerifiedBytesPerSecond = 1 << 40
 	minVerifiedBytesPerSecond = 4 << 20
@@ -32,9 +34,11 @@ const (
 
 // verifiedPieces has the pieces that were read intact since a restore began. Its cuts share most of theirs.
 type verifiedPieces struct {
-	// permit allows one verification at a time, and guards keys.
+	// permit allows one verification at a time, and guards the other fields.
 	permit *semaphore.Weighted
-	keys   map[pieceKey]struct{}
+	// location is the repository in which the pieces were read.
+	location string
+	keys     map[pieceKey]struct{}
 }
 
 // damagedParent is a verdict that the scrub may not have recorded yet.
@@ -65,6 +69,10 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 	if err != nil {
 		return err
 	}
+	if verified.location != header.Repository {
+		verified.location = header.Repository
+		clear(verified.keys)
+	}
 	var damage cutDamage
 	var intactKeys []pieceKey
 	checker := c.newPieceChecker(&header, true)
@@ -76,7 +84,10 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 			damage.addPack(piece.Pack, reason)
 		}
 	}
+	tableTimer := time.AfterFunc(recordReadTimeout, cancel)
 	err = store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) (err error) {
+		tableTimer.Stop() // Each batch has its own timeout.
+		defer tableTimer.Reset(recordReadTimeout)
 		for index := 0; index < len(shard.Pieces) && err == nil; index++ {
 			if _, isVerified := verified.keys[computePieceKey(&shard.Pieces[index])]; !isVerified {
 				err = checker.addPiece(ctx, shard.Pieces[index])
@@ -84,6 +95,7 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 		}
 		return err
 	})
+	tableTimer.Stop()
 	err = cmp.Or(err, checker.waitForBatches(ctx))
 	for _, key := range intactKeys {
 		verified.keys[key] = struct{}{}
@@ -161,7 +173,9 @@ func (s *Service) VerifyLatestCut(ctx context.Context) error {
 		}
 		// The listings find a lost pack even if the restore does not wait for the reads.
 		missing, _, err := findMissingPacksInTime(ctx, store, *head.Manifest, checkScope{}, maxPresenceCheckDuration)
-		missingErr := c.handleCutDamage(ctx, store, missing, err, nil)
+		reportContext, cancel := context.WithTimeout(ctx, damageReportTimeout)
+		defer cancel()
+		missingErr := c.handleCutDamage(reportContext, store, missing, err, nil)
 		return struct{}{}, errors.Join(missingErr, c.verifyCut(ctx, c.verified.Load(), *head.Manifest))
 	})
 	return err
@@ -194,12 +208,14 @@ func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPiec
 	if err != nil {
 		return err
 	}
-	manifest, err := store.ReadFailedManifest(ctx, id)
+	readContext, cancel := context.WithTimeout(ctx, recordReadTimeout)
+	defer cancel()
+	manifest, err := store.ReadFailedManifest(readContext, id)
 	if err == nil && manifest.GetLink() != snapshot.Link {
 		err = fmt.Errorf("snapshots/%s.manifest has been replaced: %w", id, base.ErrCorrupt)
 	}
 	if repository.IsDamage(err) {
-		err = c.handleCutDamage(ctx, store, cutDamage{}, err, nil)
+		err = c.handleCutDamage(readContext, store, cutDamage{}, err, nil)
 	} else if err == nil {
 		err = c.verifyCut(ctx, verified, manifest)
 	}

@@ -27,6 +27,14 @@ func listReplacedGenerations(current *topology.Topology) (generations []replaced
 	return generations
 }
 
+// GetPreviousGeneration returns the generation that the current one has replaced. Restores can skip generations.
+func GetPreviousGeneration(current *topology.Topology) base.Generation {
+	if generations := listReplacedGenerations(current); len(generations) > 0 {
+		return generations[len(generations)-1].Generation
+	}
+	return current.Generation - 1
+}
+
 // recordReplacedGeneration must precede the other edits of a switch of generation.
 func recordReplacedGeneration(editor *topology.Editor) {
 	replaced := replacedGeneration{Generation: editor.Generation}

@@ -13,8 +13,8 @@ import (
 const (
 	// maxBaseAge is how long before a cut the adoption of a base is searched. It exceeds the time between two checkpoints.
 	maxBaseAge = 15 * time.Minute
-	// A base below minSkippedBaseBytes is cheaper to read than that search.
-	minSkippedBaseBytes = 1 << 20
+	// MinSkippedBaseBytes is the size below which a base is cheaper to read than that search.
+	MinSkippedBaseBytes = 1 << 20
 )
 
 // extendPreviousChain returns pieces with the records of shard that start with the base before its own, or nil. They are

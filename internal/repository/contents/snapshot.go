@@ -87,7 +87,7 @@ func OpenLink(ctx context.Context, source *repository.Repository, link repositor
 func OpenManifest(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*Snapshot, error) {
 	snapshot := &Snapshot{
 		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes), exactComparisonBytes: exactComparisonBytes,
-		minSkippedBaseBytes: minSkippedBaseBytes,
+		minSkippedBaseBytes: MinSkippedBaseBytes,
 		chains:              repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
 		pendingStates:       repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
 		states:              make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),

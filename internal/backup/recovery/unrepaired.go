@@ -41,7 +41,7 @@ func (r *Report) isContinuedBy(current *topology.Topology, restored restore.Plan
 	isOwnCut := repository.IsSameLocation(restored.Repository, current.RepositoryURL) && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
 	// A report of release 0.2.0 has no EndTime.
 	isLater := !r.isPending() && restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
-	isFirstRestore := current.Generation == r.Generation+1
+	isFirstRestore := system.GetPreviousGeneration(current) == r.Generation
 	return restored.MayHavePartialTransactions && isOwnCut && isLater && isFirstRestore
 }
 

@@ -4,12 +4,12 @@
 
 **Symptom.** A fork with one copy from after a restore answered `TRYAGAIN` for every key.
 
-**Cause.** The earlier copies merged the later topology, erased their shards, and lacked the restored ones.
+**Cause.** The earlier copies merged the later topology, erased their shards, and lacked the restored ones. Even a copy that had every shard could not send one before its first commit, which needed the receiver.
 
-**Fix.** A start from copies continues in the generation of most voters. A copy of a later generation answers as a witness, keeps its data and says why it stays out.
+**Fix.** A start from copies continues in the later generation if the voters that have it are a majority, or have a replica of each shard. Otherwise a later copy answers as a witness, keeps its data and says why it stays out. A replica can send its state before it has applied an entry.
 
-**Tests.** identity `TestCopiesContinueInTheGenerationOfMostVoters`; membership `TestForkOfCopiesAroundARestoreContinuesWithItsMajority`.
+**Tests.** identity `TestCopiesContinueInAGenerationThatTheVotersCanServe`; multiraft `TestOnlyReplicaWithRestoredDataSendsItBeforeItsFirstCommit`; membership `TestForkOfCopiesAroundARestoreHasTheRestoredData`.
 
-**Cost.** Such a cluster has the data from before the restore.
+**Cost.** If the later copies stay out, the cluster has the data from before the restore.
 
-**Limits and alternatives.** A shard with most of its replicas on the other side of the restore still needs `shard recover`, which `TestKnownIssueCopiesFromBeforeAndAfterARestoreDoNotServe` shows.
+**Limits and alternatives.** The first rule always followed most voters, and so discarded a later copy that had every shard. A shard without enough replicas in the chosen generation still needs `shard recover`, which `TestKnownIssueCopiesFromBeforeAndAfterARestoreDoNotServe` shows.

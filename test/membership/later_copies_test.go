@@ -98,23 +98,22 @@ func TestAbsentNodeFindsItsMovedPeers(t *testing.T) {
 	r.expectReturn("value")
 }
 
-func TestForkOfCopiesAroundARestoreContinuesWithItsMajority(t *testing.T) {
+func TestForkOfCopiesAroundARestoreHasTheRestoredData(t *testing.T) {
 	t.Parallel()
 	production, _ := startProduction(t, 3)
 	fork := rollback{Cluster: createStoppedServers(t, 3), t: t}
+	snapshotID := production.MustCreateSnapshot().ID
+	production.writeKeys("replaced")
 	for index, node := range production.Nodes() {
 		if index == 2 {
-			production.MustRunAdmin("restore", "latest", "--replace")
-			production.writeKeys("restored")
+			production.MustRunAdmin("restore", snapshotID, "--replace")
 			waitUntilChecked(t, production.Cluster)
 		}
 		node.Pause()
 		production.forkVolume(node, fork.Nodes()[index])
 		node.Resume()
 	}
-	fork.Must(fork.StartNodes())
-	fork.expectKeys("production")
-	waitForLog(t, fork.Nodes()[2], "the disk was copied after a restore")
+	fork.expectReturn("production")
 }
 
 func TestVolumesFromBeforeAChangeOfRepositoryWait(t *testing.T) {

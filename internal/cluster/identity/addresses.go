@@ -41,7 +41,7 @@ type addressBook struct {
 	*system.Node
 	// wasMoved is the result of isMoved for the cached topology.
 	wasMoved bool
-	// keepsTopology is set once the cluster has continued from before a restore that this disk has.
+	// keepsTopology is set while the cluster continues from before a restore that this disk has.
 	keepsTopology atomic.Bool
 	// refusal holds the error with which a server that was called by its address has excluded this node.
 	refusal atomic.Pointer[error]

@@ -301,9 +301,9 @@ func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error
 	nodes := mergeNodes(asked.peers, asked.voters)
 	responses, callErrs := callNodes(nodes, func(node base.NodeID) (checkResponse, error) { return c.askWitness(ctx, cached, node, lastCommitted) })
 	c.start.witnesses = asked
-	c.start.compareGenerations(cached.Generation, nodes, responses)
-	if c.start.findEarlierVoters().reason == reasonLaterGeneration {
-		c.addresses.keepsTopology.Store(true)
+	c.start.compareGenerations(cached, nodes, responses)
+	staysOut := c.start.findEarlierVoters().reason == reasonLaterGeneration
+	if c.addresses.keepsTopology.Store(staysOut); staysOut {
 		return nil // The starting voters need this node's answers, so it must not stop.
 	}
 	// A divergence comes first: it forbids the quarantine that other errors cause, and the topology of

@@ -97,6 +97,8 @@ type start struct {
 	// generation is that of the node's topology, and generations holds those of the witnesses of a start from copies.
 	generation  base.Generation
 	generations map[base.NodeID]base.Generation
+	// isGenerationComplete is set if the voters that have generation have a replica of each shard.
+	isGenerationComplete bool
 	// hasLaterCopy is set once a witness whose disk is a copy too has seen a later state of the node.
 	hasLaterCopy bool
 	// remainingDelay is the part of moveDelay that no quorum has covered. lastQuorumTime is on the scale of elapsed.

@@ -444,12 +444,13 @@ func TestForkIsNotBehindTheRecordsOfADiscardedFork(t *testing.T) {
 	w.startProcess(found).expectRound(admit{})
 }
 
-func TestCopiesContinueInTheGenerationOfMostVoters(t *testing.T) {
-	encodeDelta := func(generation base.Generation) []byte {
+func TestCopiesContinueInAGenerationThatTheVotersCanServe(t *testing.T) {
+	buildTopology := func(generation base.Generation) *topology.Topology {
 		editor := topology.New("cluster", 1, "")
-		editor.SetShard(topology.SystemShard, topology.NewShard(nodeIDs{1}))
-		editor.SetLayout(topology.Layout{Generation: generation, Shards: [][]base.NodeID{{1}}})
-		return editor.EncodeDelta(editor.Version)
+		editor.Version = uint64(generation)
+		editor.SetShard(topology.SystemShard, topology.NewShard(nodeIDs{4, 5, 6}))
+		editor.SetLayout(topology.Layout{Generation: generation, Shards: [][]base.NodeID{{1, 6}}})
+		return editor.Topology
 	}
 	for _, test := range []struct {
 		// generations are those of nodes 1 to 6. Generation 0 stands for silence.
@@ -463,17 +464,20 @@ func TestCopiesContinueInTheGenerationOfMostVoters(t *testing.T) {
 		{[6]base.Generation{2, 2, 1, 2, 1, 1}, true, wait{reason: reasonLaterGeneration}},
 		{[6]base.Generation{2, 2, 1, 2, 2, 1}, true, admit{}},
 		{[6]base.Generation{2, 2, 1, 2, 1, 0}, true, wait{reasonCopy, nodeIDs{6}}},
+		// Voter 6 has a replica of the only shard.
+		{[6]base.Generation{1, 2, 1, 1, 1, 2}, true, admit{}},
+		{[6]base.Generation{2, 2, 1, 1, 1, 2}, true, admit{}},
 	} {
 		w, found, nodes := newScriptedWitnesses(t), newCrashedDisk(), nodeIDs{2, 3, 4, 5, 6}
 		found.isNewFork, found.isCopy = true, true
 		p, responses := w.startProcess(found), make([]checkResponse, len(nodes))
 		for index, generation := range test.generations[1:] {
 			if generation != 0 {
-				responses[index] = checkResponse{IsOpen: true, IsDeclaredCopy: true, Delta: encodeDelta(generation)}
+				responses[index] = checkResponse{IsOpen: true, IsDeclaredCopy: true, Delta: buildTopology(generation).EncodeDelta(uint64(test.generations[0]))}
 			}
 		}
 		p.witnesses, p.next.hasRepository = p.next.witnesses, false
-		p.compareGenerations(test.generations[0], nodes, responses)
+		p.compareGenerations(buildTopology(test.generations[0]), nodes, responses)
 		for index, node := range nodes {
 			w.responses[node] = responses[index]
 		}

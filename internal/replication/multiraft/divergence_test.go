@@ -163,3 +163,19 @@ func TestNewReplicaKeepsTheTermEndsOfItsSender(t *testing.T) {
 		t.Errorf("term ends after a restart = %v, expected them to start with the first entry", ends)
 	}
 }
+
+func TestOnlyReplicaWithRestoredDataSendsItBeforeItsFirstCommit(t *testing.T) {
+	c := &testCluster{t: t, directory: t.TempDir(), nodes: map[base.NodeID]testNode{}}
+	voters, holder := listTestVoters(1, 2, 3), c.startNode(1)
+	loader, err := holder.config.Engine.NewLoader(testGroup)
+	must(t, err)
+	must(t, errors.Join(loader.Add([]byte("count"), []byte{7}), loader.Finish(storage.Applied{}), loader.Install(), holder.CreateReplica(testGroup, voters[0], voters)))
+	must(t, c.startNode(2).CreateReplica(testGroup, voters[1], nil))
+	c.waitForCount(2, 7)
+	c.stopNode(2)
+	c.startNode(2)
+	count, _ := c.write(1)
+	if c.waitForCount(2, count); count < 8 {
+		t.Errorf("count = %d, expected it to continue from 7", count)
+	}
+}

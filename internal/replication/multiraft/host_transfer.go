@@ -40,12 +40,22 @@ func (h *Host) startTransfers() {
 			status, _ := h.GetStatus(group)
 			return status.Term
 		},
-		LeadsAnyShard: h.leadsAnyShard,
+		GetInitialApplied: h.getInitialApplied, LeadsAnyShard: h.leadsAnyShard,
 	}, h.serveState)
 }
 
 // LacksTransferSpace reports whether a replica has recently lacked disk space for its state. It must be called after Start.
 func (h *Host) LacksTransferSpace() bool { return h.transfers.LacksSpace() }
+
+func (h *Host) getInitialApplied(group base.GroupID) storage.Applied {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	r := h.core.replicas[group]
+	if r == nil || r.isDamaged || len(r.initialVoters) == 0 || r.log.compactedIndex != bootstrapIndex {
+		return storage.Applied{}
+	}
+	return storage.Applied{Index: bootstrapIndex, Term: r.log.compactedTerm, Configuration: newMembership(r.initialVoters).encoded}
+}
 
 func (h *Host) leadsAnyShard() bool {
 	return slices.ContainsFunc(h.replicas.listReplicas(), func(hosted *hostedReplica) bool {

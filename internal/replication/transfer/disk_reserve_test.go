@@ -44,7 +44,8 @@ func startServices(t *testing.T, freeBytes uint64) (services []*Service) {
 		requireNoError(t, err)
 		services = append(services, NewService(Config{
 			Engine: engine, Transport: peers, FindGroup: func(base.GroupID) *storage.Group { return group },
-			GetTerm: func(base.GroupID) uint64 { return 1 }, LeadsAnyShard: func() bool { return false },
+			GetInitialApplied: func(base.GroupID) storage.Applied { return storage.Applied{} },
+			GetTerm:           func(base.GroupID) uint64 { return 1 }, LeadsAnyShard: func() bool { return false },
 		}, func(_ base.NodeID, serve func(context.Context) error) { _ = serve(t.Context()) }))
 	}
 	return services

@@ -78,6 +78,7 @@ func (s *Service) sendSelection(ctx context.Context, to base.NodeID, stream *Str
 	if isComplete {
 		pinGroups = s.Engine.Pin
 	}
+	initialApplied := s.GetInitialApplied(group)
 	pin, err := pinGroups([]base.GroupID{group})
 	if err != nil {
 		return err
@@ -86,6 +87,10 @@ func (s *Service) sendSelection(ctx context.Context, to base.NodeID, stream *Str
 	// The term is read after the pin, so no later leader committed any of the pinned entries.
 	description := header{senderTerm: s.GetTerm(group), changeFloor: cmp.Or(selected.AfterIndex, pin.GetChangeFloor(group))}
 	description.applied, _ = pin.GetApplied(group) // The pin has the group.
+	if description.applied.Index == 0 {
+		// The only replica with the data of a restore can commit nothing before another has received it.
+		description.applied = initialApplied
+	}
 	if description.senderTerm == 0 {
 		return fmt.Errorf("send %s: %w", group, storage.ErrNoGroup)
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	// FindGroup and GetTerm return the state and the Raft term of a local replica, or zero values.
 	FindGroup func(group base.GroupID) *storage.Group
 	GetTerm   func(group base.GroupID) uint64
+	// GetInitialApplied describes the state of a local replica that has applied no entry. It is zero unless that state is intact.
+	GetInitialApplied func(group base.GroupID) storage.Applied
 	// LeadsAnyShard reports whether clients wait for this node.
 	LeadsAnyShard func() bool
 }

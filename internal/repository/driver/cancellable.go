@@ -19,30 +19,27 @@ const (
 	maxListingCount = 3
 )
 
-// blockingCalls bounds the threads that a hung file system can block in this process.
-var blockingCalls = make(chan struct{}, 512)
-
 // cancellable makes the calls of a driver return when their context ends, even if a system call
 // never does, as on a hard NFS mount whose server is down.
 type cancellable struct {
 	Driver
+	path     string
 	listings *semaphore.Weighted
 }
 
-func newCancellable(driver Driver) cancellable {
-	return cancellable{driver, semaphore.NewWeighted(maxListingCount)}
+func newCancellable(driver Driver, path string) cancellable {
+	return cancellable{driver, path, semaphore.NewWeighted(maxListingCount)}
 }
 
-// runBlocking returns the result of call, or an error as soon as ctx ends. In that case call may
-// still be running, and if it succeeds, its result goes to discard, which may be nil.
-func runBlocking[Result any](ctx context.Context, call func() (Result, error), discard func(Result)) (Result, error) {
+// runBlocking returns the result of call, which uses the repository directory path, or an error as soon as ctx ends.
+// In that case call may still be running, and if it succeeds, its result goes to discard, which may be nil.
+func runBlocking[Result any](ctx context.Context, path string, call func() (Result, error), discard func(Result)) (Result, error) {
 	var result, zero Result
 	var err error
 	done := make(chan struct{})
-	select {
-	case blockingCalls <- struct{}{}:
+	if release, isAdmitted := blockingCalls.acquireSlot(ctx, path); isAdmitted {
 		go func() {
-			defer func() { <-blockingCalls }()
+			defer release()
 			result, err = call()
 			select {
 			case done <- struct{}{}:
@@ -52,7 +49,6 @@ func runBlocking[Result any](ctx context.Context, call func() (Result, error), d
 				}
 			}
 		}()
-	case <-ctx.Done():
 	}
 	select {
 	case <-done:
@@ -62,33 +58,33 @@ func runBlocking[Result any](ctx context.Context, call func() (Result, error), d
 	}
 }
 
-func runBlockingAction(ctx context.Context, action func() error) error {
-	_, err := runBlocking(ctx, func() (struct{}, error) { return struct{}{}, action() }, nil)
+func runBlockingAction(ctx context.Context, path string, action func() error) error {
+	_, err := runBlocking(ctx, path, func() (struct{}, error) { return struct{}{}, action() }, nil)
 	return err
 }
 
 func (c cancellable) Create(ctx context.Context, name string) (Writer, error) {
-	writer, err := runBlocking(ctx, func() (Writer, error) { return c.Driver.Create(ctx, name) }, Writer.Abort)
+	writer, err := runBlocking(ctx, c.path, func() (Writer, error) { return c.Driver.Create(ctx, name) }, Writer.Abort)
 	if err != nil {
 		return nil, err
 	}
-	return &cancellableWriter{ctx: ctx, writer: writer}, nil
+	return &cancellableWriter{ctx: ctx, path: c.path, writer: writer}, nil
 }
 
 func (c cancellable) Replace(ctx context.Context, name string, data []byte) error {
-	return runBlockingAction(ctx, func() error { return c.Driver.Replace(ctx, name, data) })
+	return runBlockingAction(ctx, c.path, func() error { return c.Driver.Replace(ctx, name, data) })
 }
 
 func (c cancellable) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
-	return runBlocking(ctx, func() (int, error) { return c.Driver.ReadAt(ctx, name, buffer, offset) }, nil)
+	return runBlocking(ctx, c.path, func() (int, error) { return c.Driver.ReadAt(ctx, name, buffer, offset) }, nil)
 }
 
 func (c cancellable) Delete(ctx context.Context, name string) (bool, error) {
-	return runBlocking(ctx, func() (bool, error) { return c.Driver.Delete(ctx, name) }, nil)
+	return runBlocking(ctx, c.path, func() (bool, error) { return c.Driver.Delete(ctx, name) }, nil)
 }
 
 func (c cancellable) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (string, error) {
-	return runBlocking(ctx, func() (string, error) { return c.Driver.FindFirst(ctx, directory, isAccepted) }, nil)
+	return runBlocking(ctx, c.path, func() (string, error) { return c.Driver.FindFirst(ctx, directory, isAccepted) }, nil)
 }
 
 // List calls visit in the caller's goroutine, so visit never runs after List has returned.
@@ -105,7 +101,7 @@ func (c cancellable) List(ctx context.Context, prefix string, visit func(name st
 	defer cancel()
 	objects, listErr := make(chan object, listQueueLength), make(chan error, 1)
 	go func() {
-		listErr <- runBlockingAction(ctx, func() error {
+		listErr <- runBlockingAction(ctx, c.path, func() error {
 			return c.Driver.List(ctx, prefix, func(name string, size int64) error {
 				select {
 				case objects <- object{name, size}:
@@ -134,7 +130,8 @@ func (c cancellable) List(ctx context.Context, prefix string, visit func(name st
 }
 
 type cancellableWriter struct {
-	ctx context.Context
+	ctx  context.Context
+	path string
 	// mutex orders Abort after a call that is still blocked.
 	mutex     sync.Mutex
 	writer    Writer
@@ -142,7 +139,7 @@ type cancellableWriter struct {
 }
 
 func (w *cancellableWriter) Write(data []byte) (int, error) {
-	return runBlocking(w.ctx, func() (int, error) {
+	return runBlocking(w.ctx, w.path, func() (int, error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		return w.writer.Write(data)
@@ -150,7 +147,7 @@ func (w *cancellableWriter) Write(data []byte) (int, error) {
 }
 
 func (w *cancellableWriter) Commit() error {
-	return runBlockingAction(w.ctx, func() error {
+	return runBlockingAction(w.ctx, w.path, func() error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		return w.writer.Commit()
@@ -164,7 +161,7 @@ func (w *cancellableWriter) Abort() {
 	w.isAborted = true
 	ctx, cancel := context.WithTimeout(context.Background(), abortTimeout)
 	defer cancel()
-	_ = runBlockingAction(ctx, func() error {
+	_ = runBlockingAction(ctx, w.path, func() error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.writer.Abort()

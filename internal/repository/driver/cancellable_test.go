@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 )
@@ -30,7 +31,7 @@ func (h hungStore) List(_ context.Context, _ string, visit func(string, int64) e
 func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
 	hung := hungStore{resume: make(chan struct{})}
 	defer close(hung.resume)
-	store := newCancellable(hung)
+	store := newCancellable(hung, t.Name())
 	for name, call := range map[string]func(context.Context) error{
 		"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
 		"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },
@@ -44,5 +45,28 @@ func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
 			t.Errorf("%s: error = %v, expected the deadline", name, err)
 		}
 		cancel()
+	}
+}
+
+func TestHungDirectoryLeavesCallsToOtherDirectories(t *testing.T) {
+	hung := hungStore{resume: make(chan struct{})}
+	defer close(hung.resume)
+	var calls sync.WaitGroup
+	for range 2 * maxDirectoryCallCount {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			defer cancel()
+			_, _ = newCancellable(hung, t.Name()).ReadAt(ctx, "a", nil, 0)
+		})
+	}
+	calls.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	healthy, err := Open(ctx, t.TempDir())
+	if err == nil {
+		err = WriteObject(ctx, healthy, "a", []byte("data"))
+	}
+	if err != nil {
+		t.Errorf("write to another directory: %v", err)
 	}
 }

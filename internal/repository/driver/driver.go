@@ -79,7 +79,7 @@ func OpenWithAccount(ctx context.Context, location string, uploadMemory *memory.
 	if IsS3(location) {
 		return openS3(ctx, location, uploadMemory)
 	}
-	return newCancellable(directory{path: location}), nil
+	return newCancellable(directory{path: location}, location), nil
 }
 
 // WriteObject durably stores data under name. It returns ErrExists instead of overwriting.

@@ -1,12 +1,14 @@
 package driver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Normalize validates location and returns either an absolute directory path or an s3:// URL.
@@ -89,11 +91,16 @@ func IsSameLocation(first, second string) bool {
 	return identity != "" && identity == computeIdentity(second)
 }
 
+// After symbolicLinkTimeout, a directory on a hung file system is identified by its path, like any unreadable one.
+const symbolicLinkTimeout = 5 * time.Second
+
 // computeIdentity returns "" for an invalid location.
 func computeIdentity(location string) string {
 	location, _ = Normalize(location)
 	if !IsS3(location) {
-		if resolved, err := filepath.EvalSymlinks(location); err == nil && location != "" {
+		ctx, cancel := context.WithTimeout(context.Background(), symbolicLinkTimeout)
+		defer cancel()
+		if resolved, err := runBlocking(ctx, location, func() (string, error) { return filepath.EvalSymlinks(location) }, nil); err == nil && location != "" {
 			return resolved
 		}
 		return location

@@ -62,6 +62,9 @@ const (
 	// FeatureRestoredBases is the parent in manifests, and the upload of bases while a restore is staging.
 	FeatureRestoredBases Feature = 4
 
+	// FeatureLaterCheckpoints is the mark of a checkpoint from after the cut, in the answer to the shard query of a restore.
+	FeatureLaterCheckpoints Feature = 5
+
 	// FeatureRestoreSpace is the usable disk space in the answer to the shard query of a restore.
 	FeatureRestoreSpace Feature = 4
 

@@ -102,9 +102,10 @@ func (e *Engine) trimChangeLogs() {
 	limitBytes := e.GetDiskSpace().computeChangeLogLimit(usedBytes)
 	usefulBytes := max(e.sizes.Load().totalBytes, minUsefulChangeBytes)
 	retention := time.Duration(e.changeRetention.Load())
+	lacksInodes := e.disk.lacksInodes.Load()
 	for _, oldest := range candidates {
 		age := time.Since(oldest.run.creationTime)
-		if !oldest.isNeeded && (age >= retention || usedBytes > limitBytes || age > floorDelay && usedBytes > usefulBytes) {
+		if !oldest.isNeeded && (age >= retention || usedBytes > limitBytes || age > floorDelay && (usedBytes > usefulBytes || lacksInodes)) {
 			oldest.group.trimChangeLog(oldest.space, oldest.run.lastIndex)
 			usedBytes -= oldest.diskBytes
 		}

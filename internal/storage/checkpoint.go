@@ -17,6 +17,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 // A checkpoint is a directory with hard links to the sstables of one generation, and a copy of Pebble's manifest.
@@ -39,6 +40,8 @@ type Checkpoint struct {
 	Shards map[base.ShardID]CheckpointShard `json:"shards"`
 	// Files has the sstables.
 	Files []checkpointFile `json:"files"`
+	// manifestBytes is the size of the copy of Pebble's manifest.
+	manifestBytes int64
 }
 
 // CheckpointShard identifies the last Raft entry that a replica in a Checkpoint includes.
@@ -59,12 +62,15 @@ type checkpointStore struct {
 	engine       *Engine
 	policy       atomic.Pointer[CheckpointPolicy]
 	spaceWakeups chan struct{}
-	// retainedBytes is the size of the sstables that only checkpoints have.
+	// retainedBytes is the size of the manifests and sstables that only checkpoints have.
 	retainedBytes  atomic.Int64
 	changeLogBytes atomic.Int64
 	// lastNumber and measuredInputs belong to the checkpointScheduler.
 	lastNumber     uint64
 	measuredInputs retentionInputs
+
+	// deletionMutex serializes deleteWhileSpaceIsShort, and measurementMutex measureRetainedBytes.
+	deletionMutex, measurementMutex sync.Mutex
 
 	readerMutex sync.Mutex
 	reader      *CheckpointReader
@@ -109,6 +115,7 @@ func (s *checkpointStore) load() {
 		var stored Checkpoint
 		data, err := datadir.ReadChecksummedFile(e.options.FileSystem, s.getPath(number, checkpointDescriptionName))
 		if cmp.Or(err, json.Unmarshal(data, &stored)) == nil && stored.FormatVersion == checkpointFormatVersion && stored.Number == number {
+			stored.manifestBytes = pebbleutil.MeasureManifest(e.options.FileSystem, s.getPath(number, ""))
 			s.list = append(s.list, &stored)
 		} else {
 			s.deleteCheckpoint(number, "it is unfinished or unreadable")
@@ -126,6 +133,7 @@ func (s *checkpointStore) createCheckpoint(policy CheckpointPolicy) error {
 	})
 	if err == nil {
 		created.Files, err = s.listFiles(created.Number)
+		created.manifestBytes = pebbleutil.MeasureManifest(s.engine.options.FileSystem, s.getPath(created.Number, ""))
 	}
 	if err == nil {
 		err = s.writeDescription(created)
@@ -157,7 +165,7 @@ func (s *checkpointStore) linkGroups(checkpoint *Checkpoint, directory string, i
 		lower, upper := keyspaceRange{listed.space, listed.space}.encodeBounds()
 		spans = append(spans, pebble.CheckpointSpan{Start: lower, End: upper})
 	}
-	return d.Checkpoint(directory, pebble.WithRestrictToSpans(spans))
+	return pebbleutil.CreateCheckpoint(d.DB, directory, spans)
 }
 
 func (e *Engine) listShardGroups(generation base.Generation) []listedGroup {

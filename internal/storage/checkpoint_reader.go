@@ -12,6 +12,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
+// A checkpoint is opened only if its manifest has at most 1/manifestMemoryDivisor of Options.MemoryBytes. Release 0.3.0
+// wrote manifests of up to 128 MiB.
+const manifestMemoryDivisor = 24
+
 // CheckpointReader reads one checkpoint, which does not expire meanwhile. Reads fail if it is deleted to free space.
 // Its methods are safe for concurrent use.
 type CheckpointReader struct {
@@ -50,6 +54,11 @@ func (e *Engine) openCheckpointDatabase(directory string) (*pebble.DB, error) {
 	if err := pebbleutil.CheckManifest(e.options.FileSystem, directory); err != nil {
 		return nil, err
 	}
+	limitBytes := max(e.options.MemoryBytes/manifestMemoryDivisor, 4*maxManifestBytes)
+	if manifestBytes := pebbleutil.MeasureManifest(e.options.FileSystem, directory); manifestBytes > limitBytes {
+		return nil, fmt.Errorf("its manifest has %d bytes, but the memory budget allows %d", manifestBytes, limitBytes)
+	}
+	pebbleutil.DeleteOptionsFiles(e.options.FileSystem, directory)
 	options := (&database{engine: e}).newPebbleOptions()
 	options.ReadOnly, options.DisableTableStats = true, true
 	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // The read returns the error.
@@ -120,15 +129,20 @@ func (c CheckpointReplica) Scan(lower, upper []byte, visit func(key, value []byt
 }
 
 // ListDueKeys returns at least the key of each record that expires at or before clockMillis, in any order.
-func (c CheckpointReplica) ListDueKeys(clockMillis int64) (keys [][]byte, err error) {
+// If the list would take more than maxBytes of memory, it is empty and isComplete is false.
+func (c CheckpointReplica) ListDueKeys(clockMillis, maxBytes int64) (keys [][]byte, isComplete bool, err error) {
+	const keyOverheadBytes = 64 // A slice header in a growing list, and the rounding of an allocation.
 	err = c.scanSection(sectionExpiry, nil, nil, func(entry, _ []byte) bool {
 		isDue := decodeExpiryTime(entry) <= clockMillis
 		if isDue {
-			keys = append(keys, bytes.Clone(entry[expiryTimeBytes:]))
+			keys, maxBytes = append(keys, bytes.Clone(entry[expiryTimeBytes:])), maxBytes-int64(len(entry))-keyOverheadBytes
 		}
-		return isDue
+		return isDue && maxBytes >= 0
 	})
-	return keys, err
+	if maxBytes < 0 {
+		return nil, false, err
+	}
+	return keys, true, err
 }
 
 func (c CheckpointReplica) scanSection(section byte, lower, upper []byte, visit func(key, value []byte) bool) error {

@@ -11,6 +11,8 @@ const (
 	maxCheckpointCount = 48
 	maxRetainedRatio   = 2
 	minRetainedBytes   = 256 << 20
+	// Checkpoints are deleted below keptInodeFactor times the reserve of inodes, and created from createdInodeFactor times on.
+	keptInodeFactor, createdInodeFactor = 2, 3
 )
 
 // computeSpareBytes returns the free space that checkpoints may take, which can be negative. They give way before
@@ -24,7 +26,7 @@ func (s *checkpointStore) computeSpareBytes(space DiskSpace) int64 {
 
 func (s *checkpointStore) hasSpaceForNewCheckpoint() bool {
 	space := s.engine.GetDiskSpace()
-	return s.computeSpareBytes(space) >= space.ReserveBytes/2
+	return s.computeSpareBytes(space) >= space.ReserveBytes/2 && s.engine.disk.hasFreeInodes(createdInodeFactor)
 }
 
 // freeSpace deletes checkpoints, oldest first, whenever one of spaceWakeups finds space short. It never waits for
@@ -36,19 +38,45 @@ func (s *checkpointStore) freeSpace() {
 		case <-e.lifetime.Done():
 			return
 		case <-s.spaceWakeups:
-			s.deleteWhileSpaceIsShort()
+			if len(s.getList()) > 0 {
+				e.FreeCheckpointSpace(0)
+			}
 		}
 	}
 }
 
-func (s *checkpointStore) deleteWhileSpaceIsShort() {
+// FreeCheckpointSpace deletes checkpoints, oldest first, while they take space that any other use needs, and while
+// fewer than requiredBytes are free, if that amount can be reached. It returns MeasureDiskSpace.
+func (e *Engine) FreeCheckpointSpace(requiredBytes int64) DiskSpace {
+	space := e.MeasureDiskSpace()
+	if requiredBytes > space.FreeBytes+space.CheckpointBytes {
+		requiredBytes = 0
+	}
+	if !e.checkpoints.isSpaceNeeded(space, requiredBytes) {
+		return space
+	}
+	if e.checkpoints.deleteWhileSpaceIsShort(requiredBytes) && e.lifetime.Err() == nil {
+		e.checkpoints.measureRetainedBytes()
+	}
+	return e.MeasureDiskSpace()
+}
+
+func (s *checkpointStore) isSpaceNeeded(space DiskSpace, requiredBytes int64) bool {
+	return s.computeSpareBytes(space) < 0 || space.FreeBytes < requiredBytes || !s.engine.disk.hasFreeInodes(keptInodeFactor)
+}
+
+func (s *checkpointStore) deleteWhileSpaceIsShort(requiredBytes int64) (hasDeleted bool) {
+	s.deletionMutex.Lock()
+	defer s.deletionMutex.Unlock()
 	for _, oldest := range s.getList() {
-		if s.computeSpareBytes(s.engine.MeasureDiskSpace()) >= 0 {
-			return
+		if !s.isSpaceNeeded(s.engine.MeasureDiskSpace(), requiredBytes) {
+			break
 		}
+		hasDeleted = true
 		slog.Warn("deleting a checkpoint to free disk space; a restore to its time will be slower", "checkpoint_time", oldest.Time)
 		s.deleteCheckpoint(oldest.Number, "disk space is short")
 	}
+	return hasDeleted
 }
 
 // applyRetention deletes the checkpoints that window does not need, and thins out the others.
@@ -95,11 +123,7 @@ func (s *checkpointStore) exceedsLimits() bool {
 		return false
 	}
 	s.measuredInputs = inputs
-	var retainedBytes, largestBytes int64
-	for file := range s.listRetainedFiles() {
-		retainedBytes += file.ByteCount
-	}
-	s.retainedBytes.Store(retainedBytes)
+	retainedBytes, largestBytes := s.measureRetainedBytes(), int64(0)
 	for _, checkpoint := range list {
 		var byteCount int64
 		for _, file := range checkpoint.Files {
@@ -108,6 +132,20 @@ func (s *checkpointStore) exceedsLimits() bool {
 		largestBytes = max(largestBytes, byteCount)
 	}
 	return len(list) > maxCheckpointCount || retainedBytes > max(maxRetainedRatio*largestBytes, minRetainedBytes)
+}
+
+// measureRetainedBytes updates and returns retainedBytes.
+func (s *checkpointStore) measureRetainedBytes() (retainedBytes int64) {
+	s.measurementMutex.Lock()
+	defer s.measurementMutex.Unlock()
+	for file := range s.listRetainedFiles() {
+		retainedBytes += file.ByteCount
+	}
+	for _, checkpoint := range s.getList() {
+		retainedBytes += checkpoint.manifestBytes
+	}
+	s.retainedBytes.Store(retainedBytes)
+	return retainedBytes
 }
 
 // retentionInputs changes whenever the result of listRetainedFiles can.

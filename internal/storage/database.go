@@ -66,6 +66,7 @@ func (d *database) open() error {
 	if err := pebbleutil.CheckManifest(fileSystem, d.directory); err != nil {
 		return classifyOpenError(err)
 	}
+	pebbleutil.DeleteOptionsFiles(fileSystem, d.directory)
 	options := d.newPebbleOptions()
 	// Without its manifest marker, Pebble would create an empty database and delete the sstables.
 	options.ErrorIfNotExists = d != e.root || slices.ContainsFunc(names, isSSTable)

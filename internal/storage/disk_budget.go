@@ -54,6 +54,8 @@ func (s DiskSpace) GetMarginBytes(use DiskUse) int64 { return s.ReserveBytes * i
 type DiskBudget struct {
 	// getMeasurement does no I/O.
 	getMeasurement func() DiskSpace
+	// deleteCheckpoints is Engine.FreeCheckpointSpace.
+	deleteCheckpoints func(requiredBytes int64) DiskSpace
 
 	mutex         sync.Mutex
 	reservedBytes int64
@@ -70,11 +72,12 @@ func (b *DiskBudget) getSpace() DiskSpace {
 }
 
 // ReserveBytes waits until byteCount bytes of UseLiveData fit beside the other reservations, or returns ErrNoSpace.
+// It deletes the checkpoints whose space the reservation needs.
 func (b *DiskBudget) ReserveBytes(ctx context.Context, byteCount int64) error {
 	for deadline := time.Now().Add(reservationTimeout); ; {
 		space := b.getMeasurement()
 		b.mutex.Lock()
-		usableBytes, isAlone := space.GetUsableBytes(UseLiveData)-b.reservedBytes, b.reservedBytes == 0
+		usableBytes, isAlone := space.GetUsableBytes(UseLiveData)+space.CheckpointBytes-b.reservedBytes, b.reservedBytes == 0
 		fits := byteCount <= usableBytes || space.TotalBytes == 0
 		if fits {
 			b.reservedBytes += byteCount
@@ -82,6 +85,9 @@ func (b *DiskBudget) ReserveBytes(ctx context.Context, byteCount int64) error {
 		b.mutex.Unlock()
 		switch {
 		case fits:
+			if space.CheckpointBytes > 0 {
+				b.deleteCheckpoints(0)
+			}
 			return nil
 		case !isAlone:
 			deadline = time.Now().Add(reservationTimeout)

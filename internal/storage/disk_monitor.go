@@ -32,6 +32,8 @@ type DiskSpace struct {
 	ReserveBytes int64
 	// FlushableBytes is the size of the memtables, which will take free space, and can be larger than the reserve.
 	FlushableBytes int64
+	// CheckpointBytes is the space that only checkpoints take. They are deleted when any other use needs it.
+	CheckpointBytes int64
 	// reservedBytes sums the reservations of the DiskBudget.
 	reservedBytes int64
 }
@@ -45,9 +47,11 @@ type diskMonitor struct {
 	directory          string
 	space              atomic.Pointer[DiskSpace]
 	isLow, lacksInodes atomic.Bool
-	budget             DiskBudget
-	budgetOnce         sync.Once
-	extraReserveBytes  atomic.Int64
+	// freeInodeCount and reserveInodeCount are 0 if the file system has no limit.
+	freeInodeCount, reserveInodeCount atomic.Uint64
+	budget                            DiskBudget
+	budgetOnce                        sync.Once
+	extraReserveBytes                 atomic.Int64
 	// isFresh is true from the start of a refresh until spaceCheckInterval after its end.
 	isFresh atomic.Bool
 	// refreshMutex keeps an older measurement from replacing a newer one.
@@ -83,7 +87,9 @@ func (e *Engine) GetDiskSpace() DiskSpace { return e.GetDiskBudget().getSpace() 
 
 // GetDiskBudget returns the budget of the engine's file system.
 func (e *Engine) GetDiskBudget() *DiskBudget {
-	e.disk.budgetOnce.Do(func() { e.disk.budget.getMeasurement = e.getMeasuredSpace })
+	e.disk.budgetOnce.Do(func() {
+		e.disk.budget.getMeasurement, e.disk.budget.deleteCheckpoints = e.getMeasuredSpace, e.FreeCheckpointSpace
+	})
 	return &e.disk.budget
 }
 
@@ -91,7 +97,7 @@ func (e *Engine) getMeasuredSpace() DiskSpace {
 	e.disk.requestRefresh()
 	if space := e.disk.space.Load(); space != nil {
 		measured := *space
-		measured.FlushableBytes = e.flusher.getFlushableBytes()
+		measured.FlushableBytes, measured.CheckpointBytes = e.flusher.getFlushableBytes(), e.GetCheckpointBytes()
 		return measured
 	}
 	return DiskSpace{}
@@ -134,7 +140,9 @@ func (m *diskMonitor) refresh() {
 	defer m.refreshMutex.Unlock()
 	var statistics syscall.Statfs_t
 	if syscall.Statfs(m.directory, &statistics) == nil {
-		m.lacksInodes.Store(statistics.Ffree < min((statistics.Files+9)/10, maxReserveInodeCount))
+		m.freeInodeCount.Store(statistics.Ffree)
+		m.reserveInodeCount.Store(min((statistics.Files+9)/10, maxReserveInodeCount))
+		m.lacksInodes.Store(!m.hasFreeInodes(1))
 	}
 	usage, err := m.fileSystem.GetDiskUsage(m.directory)
 	if err != nil {
@@ -151,6 +159,11 @@ func (m *diskMonitor) refresh() {
 	if m.isLow.Swap(isLow) != isLow {
 		slog.Warn("free disk space crossed the reserve", "nearly_full", isLow, "available_bytes", space.FreeBytes, "reserve_bytes", thresholdBytes)
 	}
+}
+
+// hasFreeInodes reports whether at least reserveFactor times the reserve of inodes was free at the last refresh.
+func (m *diskMonitor) hasFreeInodes(reserveFactor uint64) bool {
+	return m.freeInodeCount.Load() >= reserveFactor*m.reserveInodeCount.Load()
 }
 
 func (m *diskMonitor) recordWriteError(err error) {

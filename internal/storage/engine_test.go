@@ -242,7 +242,6 @@ func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
 		{"data block", "*.sst", overwrite(0.3)}, {"footer", "*.sst", overwrite(1)},
 		{"truncated sstable", "*.sst", truncate}, {"missing sstable", "*.sst", remove},
 		{"manifest", "MANIFEST-*", overwrite(0)}, {"missing manifest", "MANIFEST-*", remove},
-		{"options", "OPTIONS-*", overwrite(0)},
 		{"missing format marker", "marker.format-version.*", remove}, {"missing manifest marker", "marker.manifest.*", remove},
 		{"missing markers", "marker.*", remove}, {"empty manifest", "MANIFEST-*", func(path string, _ []byte) error { return os.Truncate(path, 0) }},
 	} {

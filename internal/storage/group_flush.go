@@ -32,7 +32,10 @@ func (l listedGroup) freeze() *groupFlush {
 	if g.space != l.space || g.frozen == nil && !g.isDirty || g.isFlushBlocked {
 		return nil
 	}
+	// A repeated flush deletes no expiry entries: the writes that made them stale may be in the active memtable.
+	var staleExpiryEnd []byte
 	if g.frozen == nil {
+		staleExpiryEnd = g.expiry.getStaleEndLocked()
 		if g.active == nil {
 			g.active = &memtable{}
 		}
@@ -42,7 +45,7 @@ func (l listedGroup) freeze() *groupFlush {
 		g.replayDuration.Store(0)
 	}
 	l.runs = g.runs.getRuns()
-	flush := &groupFlush{listedGroup: l, frozen: g.frozen.peek(), next: g.descriptor, staleExpiryEnd: g.expiry.getStaleEndLocked()}
+	flush := &groupFlush{listedGroup: l, frozen: g.frozen.peek(), next: g.descriptor, staleExpiryEnd: staleExpiryEnd}
 	flush.next.applied, flush.run.lastIndex = g.frozenApplied, g.frozenWriteIndex
 	return flush
 }

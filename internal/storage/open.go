@@ -52,7 +52,7 @@ func (e *Engine) openDatabases() error {
 		return err
 	}
 	e.checkpoints.load()
-	e.checkpoints.deleteWhileSpaceIsShort()
+	e.checkpoints.deleteWhileSpaceIsShort(0)
 	lastFileNumber, err := e.changeFiles.open(fileSystem, fileSystem.PathJoin(e.directory, "changes"))
 	if err != nil {
 		return err
@@ -151,6 +151,9 @@ func (d *database) loadGroups() error {
 		}
 	}
 	for _, listed := range e.listByKeyspace() {
+		if listed.space.getDatabase() != d.number {
+			continue
+		}
 		if id, isLabelled := labels[listed.space]; isLabelled && id == listed.group.id {
 			delete(labels, listed.space)
 		} else {
@@ -232,7 +235,11 @@ func (d *database) readKeyspaceLabels() (map[keyspace]base.GroupID, error) {
 	for _, name := range names {
 		var prefix uint32
 		var id base.GroupID
-		if _, err := fmt.Sscanf(name, labelFormat, &prefix, &id); err == nil {
+		if _, err := fmt.Sscanf(name, labelFormat, &prefix, &id); err != nil {
+			continue
+		}
+		// Release 0.3.0 also wrote the labels of other databases, whose prefixes a clone shares.
+		if d == d.engine.root || id != base.SystemGroup && id.Generation() == d.generation {
 			labels[d.number.getKeyspace(prefix)] = id
 		}
 	}

@@ -35,6 +35,9 @@ const (
 	level0FilterBits, lowerLevelFilterBits = 16, 10
 	// maxFileBytes also bounds a filter block, which is read as a whole.
 	maxFileBytes = 64 << 20
+	// Pebble rewrites its manifest at maxManifestBytes, once the edits have as many files as the database. Each checkpoint
+	// copies the manifest, and pebble.Open needs about six times its size in memory.
+	maxManifestBytes = 1 << 20
 )
 
 // ComputeBlockCacheBytes returns the block cache's share of Options.MemoryBytes. In a build with cgo, that
@@ -44,10 +47,11 @@ func ComputeBlockCacheBytes(memoryBytes int64) int64 { return memoryBytes / 8 * 
 // newPebbleOptions returns options with a Cache and a FileCache, whose references closeDatabases releases.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 compactionFileSystem{pebbleutil.ManifestFileSystem{FS: metadataFileSystem{e.options.FileSystem, e}}, e},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Cache:              pebble.NewCache(ComputeBlockCacheBytes(e.options.MemoryBytes)),
-		MaxOpenFiles:       getMaxOpenFiles(),
+		FS:                  compactionFileSystem{pebbleutil.ManifestFileSystem{FS: metadataFileSystem{e.options.FileSystem, e}}, e},
+		FormatMajorVersion:  pebble.FormatTableFormatV6,
+		Cache:               pebble.NewCache(ComputeBlockCacheBytes(e.options.MemoryBytes)),
+		MaxManifestFileSize: maxManifestBytes,
+		MaxOpenFiles:        getMaxOpenFiles(),
 		// Nothing is written through Pebble's memtable.
 		DisableWAL:   true,
 		MemTableSize: 64 << 10,

@@ -13,6 +13,6 @@ Change logs now take at most a quarter of the remaining space. Their minimum exc
 
 **Failed attempts.** With a limit of half, a backlog of 22 MB was still refused. Not preallocating log segments did not help.
 
-**Still open.** A backlog of 35 MB is refused, although it would fit. `TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum`.
+A backlog of 35 MB was still refused, although it fitted (bug 2068).
 
 **Tests.** `TestStatesForAQuorumTakeMostOfLittleFreeSpace`, `TestChangeLogsLeaveMostOfTheLastFreeSpace`.

@@ -155,7 +155,7 @@ func (s *Service) openDamagedState(ctx context.Context, task *multiraft.ApplyTas
 func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica base.ReplicaID) error {
 	s.dumps.mutex.Lock()
 	defer s.dumps.mutex.Unlock()
-	if err := s.dumps.checkSpace(dumpID{group, replica}, s.Engine.MeasureDiskSpace()); err != nil {
+	if err := s.dumps.obtainSpace(dumpID{group, replica}, s.Engine); err != nil {
 		return err
 	}
 	return s.Host.HaltReplica(group, func(task *multiraft.ApplyTask) error { return s.dumpHaltedReplica(ctx, task, replica) })
@@ -171,7 +171,7 @@ func (s *Service) dumpHaltedReplica(ctx context.Context, task *multiraft.ApplyTa
 	writeDump, extension, err := s.dumps.selectEncoding(id, s.Engine.MeasureDiskSpace(), s.getShardCount(), func(output io.Writer) error {
 		return state.writeValues(ctx, start, end, bufio.NewWriter(output))
 	})
-	if err := cmp.Or(err, s.dumps.checkSpace(id, s.Engine.MeasureDiskSpace())); err != nil {
+	if err := cmp.Or(err, s.dumps.obtainSpace(id, s.Engine)); err != nil {
 		return err
 	}
 	directory := filepath.Join(s.DataDirectory, DumpDirectoryName)

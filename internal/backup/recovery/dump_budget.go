@@ -57,11 +57,21 @@ func (b *dumpBudget) selectEncoding(id dumpID, space storage.DiskSpace, shardCou
 	return writeCompressed, ".jsonl.gz", b.measureSize(id, writeCompressed)
 }
 
-// checkSpace fails if the measured dump id would bring space close to its reserve. A small dump passes
-// even then, because the erasure that follows it frees space.
-func (b *dumpBudget) checkSpace(id dumpID, space storage.DiskSpace) error {
+// obtainSpace is checkSpace after the deletion of the checkpoints whose space the dump id needs.
+func (b *dumpBudget) obtainSpace(id dumpID, engine *storage.Engine) error {
+	return b.checkSpace(id, engine.FreeCheckpointSpace(b.computeRequiredBytes(id, engine.MeasureDiskSpace())))
+}
+
+// computeRequiredBytes returns the free space with which the measured dump id stays clear of the reserve. A small dump
+// needs less, because the erasure that follows it frees space.
+func (b *dumpBudget) computeRequiredBytes(id dumpID, space storage.DiskSpace) int64 {
 	size := int64(b.sizes[id])
-	if requiredBytes := min(size+space.GetMarginBytes(storage.UseHistory), 8*size); space.TotalBytes > 0 && space.FreeBytes < requiredBytes {
+	return min(size+space.GetMarginBytes(storage.UseHistory), 8*size)
+}
+
+// checkSpace fails if space has less than computeRequiredBytes.
+func (b *dumpBudget) checkSpace(id dumpID, space storage.DiskSpace) error {
+	if requiredBytes := b.computeRequiredBytes(id, space); space.TotalBytes > 0 && space.FreeBytes < requiredBytes {
 		return fmt.Errorf("keeping a replica that may have writes which the cluster lacks: saving its keys needs %d free bytes, and the disk has %d", requiredBytes, space.FreeBytes)
 	}
 	return nil

@@ -48,13 +48,13 @@ func (t CheckpointTarget) selectCheckpoints(engine *storage.Engine) []*storage.C
 	})
 }
 
-func (s engineStorage) ListCheckpointShards(target CheckpointTarget) (shards []base.ShardID) {
+func (s engineStorage) ListCheckpointShards(target CheckpointTarget) (shards []base.ShardID, isLater bool) {
 	for index, checkpoint := range target.selectCheckpoints(s.Engine) {
 		if index == 0 || checkpoint.Time.Before(target.Time) {
-			shards = slices.Sorted(maps.Keys(checkpoint.Shards))
+			shards, isLater = slices.Sorted(maps.Keys(checkpoint.Shards)), !checkpoint.Time.Before(target.Time)
 		}
 	}
-	return shards
+	return shards, isLater
 }
 
 // checkpointSource reads shards of a cut from a local checkpoint and the increments since. It is safe for concurrent use.

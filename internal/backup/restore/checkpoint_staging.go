@@ -22,6 +22,9 @@ const (
 	deltaParallelism = 32
 	// patchWriterBytes approximates the memory of a storage.ReplicaPatch.
 	patchWriterBytes = 2 << 20
+	// The keys that have expired since the checkpoint first get initialDueBytes of memory, and then half of
+	// Service.MemoryBytes, up to maxDueBytes. A shard with more has another source, because each key costs a point read.
+	initialDueBytes, maxDueBytes = 256 << 10, 64 << 20
 	// A node reads its cloned replicas once, to count their keys and check their files, if they have at most maxCountedBytes.
 	maxCountedBytes = 32 << 20
 	// With minRepairableReplicaCount replicas, a shard keeps its majority while peers repair one that is damaged.
@@ -116,13 +119,20 @@ func (j *stagingJob) writePatches(ctx context.Context, shards []base.ShardID, gr
 	patches, memory := map[base.ShardID]*storage.ReplicaPatch{}, semaphore.NewWeighted(j.service.MemoryBytes*3/4)
 	for _, shard := range shards {
 		workers.Go(func() error {
-			memoryBytes := min(j.checkpoint.deltas[shard].EstimateScanBytes()+patchWriterBytes, j.service.MemoryBytes*3/4)
-			if err := memory.Acquire(ctx, memoryBytes); err != nil {
-				return err
-			}
-			defer memory.Release(memoryBytes)
 			patch := j.checkpoint.reader.NewPatch(base.NewGroupID(j.request.Generation, shard))
-			if err := j.writePatch(ctx, shard, grantedIDs[shard], patch); err != nil {
+			writeWithin := func(dueBytes int64) error {
+				memoryBytes := min(j.checkpoint.deltas[shard].EstimateScanBytes()+patchWriterBytes+dueBytes, j.service.MemoryBytes*3/4)
+				if err := memory.Acquire(ctx, memoryBytes); err != nil {
+					return err
+				}
+				defer memory.Release(memoryBytes)
+				return j.writePatch(ctx, shard, grantedIDs[shard], dueBytes, patch)
+			}
+			err := writeWithin(initialDueBytes)
+			if errors.Is(err, contents.ErrTooManyDueKeys) {
+				err = writeWithin(min(j.service.MemoryBytes/2, maxDueBytes))
+			}
+			if err != nil {
 				patch.Discard()
 				j.recordDamage(err)
 				return err
@@ -137,13 +147,15 @@ func (j *stagingJob) writePatches(ctx context.Context, shards []base.ShardID, gr
 	return patches, err
 }
 
-func (j *stagingJob) writePatch(ctx context.Context, shard base.ShardID, grantedIDs [][]byte, patch *storage.ReplicaPatch) error {
+func (j *stagingJob) writePatch(ctx context.Context, shard base.ShardID, grantedIDs [][]byte, dueBytes int64, patch *storage.ReplicaPatch) error {
 	if j.lacksSpace() {
 		return errNoSpace
 	}
 	start, end := base.GetSlotRange(shard, j.request.ShardCount)
+	counted := &countedPatch{ReplicaPatch: patch, progress: stagedShard{job: j}}
+	defer counted.resetProgress()
 	err := visitHeader(ctx, j.checkpoint.snapshot, start, end, j.request.ComputeShare(shard), func(_, header []byte) error {
-		return j.checkpoint.deltas[shard].WritePatch(ctx, header, grantedIDs, patch)
+		return j.checkpoint.deltas[shard].WritePatch(ctx, header, grantedIDs, dueBytes, counted)
 	})
 	if err := errors.Join(err, fault.Inject("restore.member.read")); err != nil {
 		return err

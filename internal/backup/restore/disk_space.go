@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
@@ -15,23 +16,65 @@ import (
 // maxMeasuredShardCount bounds the chains that planning reads. The other shards count with the mean size.
 const maxMeasuredShardCount = 512
 
-// fitLayout adapts layout to the usable space of nodes. It does nothing if that of any node is unknown, or if all have about the same.
-func (c *Coordinator) fitLayout(ctx context.Context, layout topology.Layout, nodes []*topology.Node, usableBytes map[base.NodeID]int64, location string, manifest repository.Manifest) error {
+// fitLayout adapts layout to the usable space of nodes. It does nothing if that of any node is unknown, if every replica
+// has a checkpoint, or if layout is balanced and all nodes have about the same space.
+func (c *Coordinator) fitLayout(ctx context.Context, layout topology.Layout, nodes []*topology.Node, found *shardQueryResult, location string, manifest repository.Manifest) error {
+	usableBytes, isBalanced := found.usableBytes, len(found.checkpointShards) == 0
 	if slices.ContainsFunc(nodes, func(node *topology.Node) bool { return usableBytes[node.ID] == 0 }) {
 		return nil
 	}
-	if sizes := slices.Collect(maps.Values(usableBytes)); slices.Min(sizes) >= slices.Max(sizes)/10*9 {
+	if sizes := slices.Collect(maps.Values(usableBytes)); isBalanced && slices.Min(sizes) >= slices.Max(sizes)/10*9 {
+		return nil
+	}
+	hasCopy := found.hasEarlierCheckpoint
+	if !isBalanced {
+		state, err := c.loadState()
+		if err != nil {
+			return err
+		}
+		if hasFailedForSpace(state.Operations, manifest.ID) {
+			hasCopy = func(base.ShardID, base.NodeID) bool { return false }
+		}
+	}
+	if !needsDiskSpace(layout, hasCopy) {
 		return nil
 	}
 	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	slotBytes, err := c.Repositories.MeasureSlots(ctx, location, manifest)
+	if err != nil && !isBalanced {
+		// Checkpoints may need none of the unreadable objects.
+		c.Logger.Warn("the restore places its shards without their sizes", "error", err)
+		return nil
+	}
 	shardBytes := make([]int64, len(layout.Shards))
 	for slot, byteCount := range slotBytes {
 		shardBytes[base.FindShard(base.Slot(slot), len(shardBytes))-1] += byteCount
 	}
-	placement.FitLayout(layout, nodes, shardBytes, usableBytes)
+	placement.FitLayout(layout, nodes, shardBytes, usableBytes, hasCopy)
 	return err
+}
+
+// hasEarlierCheckpoint reports whether node expects to stage shard as hard links.
+func (s *shardQueryResult) hasEarlierCheckpoint(shard base.ShardID, node base.NodeID) bool {
+	_, isFound := slices.BinarySearch(s.checkpointShards[node], shard)
+	return isFound && !s.isCheckpointLater[node]
+}
+
+// hasFailedForSpace reports whether a restore of snapshotID has lacked space beside the checkpoints, which may be unusable.
+func hasFailedForSpace(operations []Operation, snapshotID string) bool {
+	return slices.ContainsFunc(operations, func(operation Operation) bool {
+		return operation.SnapshotID == snapshotID && operation.UsesCheckpoints && strings.Contains(operation.Reason, errNoSpace.Error())
+	})
+}
+
+func needsDiskSpace(layout topology.Layout, hasCopy func(base.ShardID, base.NodeID) bool) bool {
+	for index, replicas := range layout.Shards {
+		if slices.ContainsFunc(replicas, func(node base.NodeID) bool { return !hasCopy(base.ShardID(index+1), node) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s engineStorage) GetUsableBytes() int64 {

@@ -107,7 +107,8 @@ type Storage interface {
 	// ViewGroup reads the applied state of the local replica, even if it is fenced.
 	ViewGroup(group base.GroupID, read func(storage.Reader) error) error
 	// ListCheckpointShards returns the shards that a local checkpoint has at about the time of target. It does no I/O.
-	ListCheckpointShards(target CheckpointTarget) []base.ShardID
+	// isLater means that the checkpoint follows the cut, and so serves only the shards that had no write in between.
+	ListCheckpointShards(target CheckpointTarget) (shards []base.ShardID, isLater bool)
 	// StartStaging returns at once. The job skips the groups that the engine already holds.
 	StartStaging(request StageRequest) Job
 	// ListKeptReplicas describes what this node keeps of a replaced generation. IsLeader is set for the replicas that

@@ -121,7 +121,8 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
 	if plan.UsesCheckpoints = len(found.checkpointShards) > 0; plan.UsesCheckpoints {
 		layout = placement.PreferLocalCopies(layout, nodes, found.listCheckpointHolders(current))
-	} else if err := c.fitLayout(ctx, layout, nodes, found.usableBytes, request.Repository, manifest); err != nil {
+	}
+	if err := c.fitLayout(ctx, layout, nodes, found, request.Repository, manifest); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
 	planned := storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}

@@ -49,6 +49,8 @@ type ShardQueryResponse struct {
 	HasKeys bool
 	// CheckpointShards is the result of Storage.ListCheckpointShards.
 	CheckpointShards []base.ShardID `json:",omitempty"`
+	// IsCheckpointLater is its other result. It needs base.FeatureLaterCheckpoints.
+	IsCheckpointLater bool `json:",omitempty"`
 	// UsableBytes is that of Storage.
 	UsableBytes int64 `json:",omitempty"`
 	// Watches answers actionListWatches.
@@ -67,8 +69,9 @@ type shardQueryResult struct {
 	usableBytes  map[base.NodeID]int64
 	nodes        []*topology.Node
 	// checkpointShards has the nodes that have reported any.
-	checkpointShards map[base.NodeID][]base.ShardID
-	watches          kv.ReplacedWatches
+	checkpointShards  map[base.NodeID][]base.ShardID
+	isCheckpointLater map[base.NodeID]bool
+	watches           kv.ReplacedWatches
 }
 
 func (s *shardQueryResult) isEveryShardSeen() bool { return s.unseenCount == 0 }
@@ -103,7 +106,7 @@ func (s *shardQueryResult) findUnseenShard(ignored []base.ShardID) base.ShardID 
 
 func (s *shardQueryResult) addResponse(node base.NodeID, response ShardQueryResponse) {
 	if len(response.CheckpointShards) > 0 {
-		s.checkpointShards[node] = response.CheckpointShards
+		s.checkpointShards[node], s.isCheckpointLater[node] = response.CheckpointShards, response.IsCheckpointLater
 	}
 	s.hasKeys = s.hasKeys || response.HasKeys
 	unseenCount := s.unseenCount
@@ -123,7 +126,7 @@ func (s *shardQueryResult) addResponse(node base.NodeID, response ShardQueryResp
 func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest, timeout time.Duration, isDone func(*shardQueryResult) bool) *shardQueryResult {
 	shardCount := c.term.GetTopology().GetShardCount()
 	found := &shardQueryResult{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}, usableBytes: map[base.NodeID]int64{}}
-	found.checkpointShards = map[base.NodeID][]base.ShardID{}
+	found.checkpointShards, found.isCheckpointLater = map[base.NodeID][]base.ShardID{}, map[base.NodeID]bool{}
 	for {
 		unseenCount := found.unseenCount
 		c.continueQuery(ctx, request, timeout, found, isDone)
@@ -180,7 +183,8 @@ func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) 
 		return response, nil
 	}
 	if request.CheckpointTarget != nil {
-		response.CheckpointShards = c.Storage.ListCheckpointShards(*request.CheckpointTarget)
+		shards, isLater := c.Storage.ListCheckpointShards(*request.CheckpointTarget)
+		response.CheckpointShards, response.IsCheckpointLater = shards, isLater && c.Member.GetTopology().ClusterVersion.Supports(base.FeatureLaterCheckpoints)
 	}
 	var mutex sync.Mutex
 	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {

@@ -229,7 +229,7 @@ func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end ba
 }
 
 func (j *stagingJob) lacksSpace() bool {
-	return j.service.Engine.MeasureDiskSpace().GetUsableBytes(storage.UseStaging) < 0 || j.service.Engine.IsNearlyFull()
+	return j.service.Engine.FreeCheckpointSpace(0).GetUsableBytes(storage.UseStaging) < 0 || j.service.Engine.IsNearlyFull()
 }
 
 // waitForSpace fails if the disk stays nearly full. The files of a restore that has just failed are

@@ -185,7 +185,7 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 func watchDiskSpace(ctx context.Context, getSpace func() storage.DiskSpace, cancel context.CancelCauseFunc) {
 	getSpareBytes := func() int64 {
 		space := getSpace()
-		return space.GetUsableBytes(storage.UseLiveData)
+		return space.GetUsableBytes(storage.UseLiveData) + space.CheckpointBytes
 	}
 	startTime, initialBytes := time.Now(), getSpareBytes()
 	for syncutil.Sleep(ctx, diskCheckInterval) == nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // computeReportInterval paces each node's reports, so that the coordinator gets at most 2,000 a second.
@@ -75,8 +76,13 @@ type NodeHealth struct {
 	UnsavedShards []base.ShardID `json:"unsaved_shards,omitempty"`
 }
 
-// DiskSpace describes the file system of a data directory. Writes are refused below ReserveBytes.
+// DiskSpace describes the file system of a data directory. FreeBytes - ReserveBytes can be filled before writes are
+// refused. ReserveBytes is the disk's reserve less the space of its checkpoints, which give way, so it can be negative.
 type DiskSpace struct{ FreeBytes, ReserveBytes int64 }
+
+func newDiskSpace(space storage.DiskSpace) DiskSpace {
+	return DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes - space.CheckpointBytes}
+}
 
 // ShardUsage is what the leader of a shard measures.
 type ShardUsage struct {
@@ -232,8 +238,7 @@ func (r *Reporter) isUsageDue(current *topology.Topology, sent nodeReport, age t
 
 func (r *Reporter) measureUsage(report *nodeReport, version base.ClusterVersion) {
 	engine := r.Engine.Load()
-	space := engine.GetDiskSpace()
-	report.DiskSpace = DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes}
+	report.DiskSpace = newDiskSpace(engine.GetDiskSpace())
 	report.SchedulerDelay = r.scheduler.sampleDelay(time.Now())
 	if version.Supports(base.FeatureLoadPlacement) {
 		report.NodeUsage = r.loads.usage

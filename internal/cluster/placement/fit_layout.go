@@ -10,15 +10,18 @@ import (
 
 // FitLayout moves replicas of layout, in place, off the nodes that they would fill beyond maxBalancingUsage. A receiver
 // stays less full than the sender was, and a shard gets more replicas in one zone only if it would not fit otherwise.
-// shardBytes has the size of shard i+1 at index i. freeBytes must have every one of nodes.
-func FitLayout(layout topology.Layout, nodes []*topology.Node, shardBytes []int64, freeBytes map[base.NodeID]int64) {
+// shardBytes has the size of shard i+1 at index i. freeBytes must have every one of nodes. A replica for which hasCopy
+// is true needs no space, and stays.
+func FitLayout(layout topology.Layout, nodes []*topology.Node, shardBytes []int64, freeBytes map[base.NodeID]int64, hasCopy func(base.ShardID, base.NodeID) bool) {
 	zones, storedBytes := map[base.NodeID]string{}, map[base.NodeID]int64{}
 	for _, node := range nodes {
 		zones[node.ID] = getZone(node)
 	}
 	for index, replicas := range layout.Shards {
 		for _, node := range replicas {
-			storedBytes[node] += shardBytes[index]
+			if !hasCopy(base.ShardID(index+1), node) {
+				storedBytes[node] += shardBytes[index]
+			}
 		}
 	}
 	computeUsage := func(node base.NodeID, addedBytes int64) float64 {
@@ -27,7 +30,7 @@ func FitLayout(layout topology.Layout, nodes []*topology.Node, shardBytes []int6
 	for _, maxUsage := range []float64{maxBalancingUsage, maxRepairUsage} {
 		for index, replicas := range layout.Shards {
 			for position, from := range replicas {
-				if computeUsage(from, 0) <= maxUsage {
+				if computeUsage(from, 0) <= maxUsage || hasCopy(base.ShardID(index+1), from) {
 					continue
 				}
 				receivers := slices.DeleteFunc(slices.Clone(nodes), func(to *topology.Node) bool {

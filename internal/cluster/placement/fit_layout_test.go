@@ -16,7 +16,7 @@ func TestFittedLayoutSparesASmallDiskAndKeepsZonesApart(t *testing.T) {
 	}
 	freeBytes := map[base.NodeID]int64{1: 100, 2: 800, 3: 5000, 4: 5000, 5: 5000}
 	layout := PlanLayout(nodes, 2, 40, 3)
-	FitLayout(layout, nodes, slices.Repeat([]int64{10}, 40), freeBytes)
+	FitLayout(layout, nodes, slices.Repeat([]int64{10}, 40), freeBytes, func(base.ShardID, base.NodeID) bool { return false })
 	for index, replicas := range layout.Shards {
 		zones := map[string]bool{}
 		for _, node := range replicas {

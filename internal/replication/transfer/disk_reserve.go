@@ -16,6 +16,9 @@ const (
 	// Together, the states leave 1/keptReserveDivisor of the reserve free, or of the space that they found if that is less.
 	// A single state leaves that part of the reserve, or half of the available space.
 	keptReserveDivisor = 4
+	// If all states that quorums await fit together, they leave only 1/backlogReserveDivisor of the reserve, and at most
+	// maxBacklogMarginBytes. Otherwise filling the disk would keep deletions from freeing it, and complete only some quorums.
+	backlogReserveDivisor, maxBacklogMarginBytes = 64, 256 << 10
 	// After a state was discarded, the group waits for retryDelayFactor times the duration of that attempt.
 	retryDelayFactor = 4
 	maxRetryDelay    = 5 * time.Minute
@@ -60,10 +63,14 @@ func (s *Service) admitState(ctx context.Context, request Request, size estimate
 	if err := s.reserveUsers.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
-	space := s.Engine.MeasureDiskSpace()
+	space := s.Engine.FreeCheckpointSpace(0)
 	availableBytes := space.GetUsableBytes(storage.UseEssential)
 	guard.growthLimitBytes = availableBytes - min(space.ReserveBytes, availableBytes+s.growthBytes.Load())/keptReserveDivisor
 	guard.limitBytes = max(space.GetUsableBytes(storage.UseRepair), availableBytes/2)
+	if request.IsNeededForQuorum {
+		fittingBytes := availableBytes - min(space.ReserveBytes/backlogReserveDivisor, maxBacklogMarginBytes) - s.backlog.sumOtherBytes(request.Group)
+		guard.growthLimitBytes, guard.limitBytes = max(guard.growthLimitBytes, fittingBytes), max(guard.limitBytes, fittingBytes)
+	}
 	return guard, func() {
 		s.retryTimes.Delete(request.Group)
 		if !guard.isAccepted {
@@ -136,5 +143,6 @@ func (g *spaceGuard) acceptState(loader *storage.Loader) error {
 		g.service.growthBytes.Add(loader.EstimateStoredBytes())
 	}
 	g.isAccepted = true
+	g.service.backlog.removeState(g.request.Group)
 	return nil
 }

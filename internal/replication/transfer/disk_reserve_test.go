@@ -73,7 +73,7 @@ func TestNearlyFullDiskInstallsOnlyWhatFreesSpaceOrAQuorumNeeds(t *testing.T) {
 		"deletions":            {5, 1, Request{LocalIndex: 1}, true},
 		"additions":            {1, 2, Request{LocalIndex: 1}, false},
 		"additions for quorum": {1, 2, Request{LocalIndex: 1, IsNeededForQuorum: true}, true},
-		"too large for quorum": {9, 5, Request{LocalIndex: 1, IsNeededForQuorum: true}, false},
+		"too large for quorum": {9, 7, Request{LocalIndex: 1, IsNeededForQuorum: true}, false},
 		"smaller state":        {9, 0, Request{}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,6 +105,7 @@ func TestStatesForAQuorumTakeMostOfLittleFreeSpace(t *testing.T) {
 	}
 	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
 	var errs []error
+	services[1].backlog.addState(base.NewGroupID(1, 2), 240_000) // The backlog as a whole does not fit.
 	// The reported free space stays the same, so only the earlier states can cause a refusal.
 	for index := byte(2); index <= 6; index++ {
 		changeKeys(t, services[0], index, 0, 1)
@@ -129,8 +130,8 @@ func TestThirdTransferOfAChainIsNotPaced(t *testing.T) {
 	}
 }
 
-// The changes take 500,000 of 600,000 free bytes. They are refused, so that deletions can still free the disk.
-func TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum(t *testing.T) {
+// The changes take 500,000 of 600,000 free bytes.
+func TestBacklogThatBarelyFitsCompletesAQuorum(t *testing.T) {
 	services := startServices(t, 600_000)
 	for _, service := range services {
 		changeKeys(t, service, 1, 0, 1)
@@ -139,5 +140,13 @@ func TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum(t *testing.T) {
 	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
 	changeKeys(t, services[0], 2, 0, 5)
 	request := Request{Group: testGroup, From: 1, LocalIndex: 1, IsNeededForQuorum: true, CanUse: func(storage.Applied) bool { return true }}
-	testkit.ExpectFailure(t, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }), "cannot be used yet")
+	install := func(state StagedState) error { return state.Loader.Install() }
+	otherGroup := base.NewGroupID(1, 2)
+	services[1].backlog.addState(otherGroup, 200_000)
+	if err := services[1].Receive(t.Context(), request, install); !errors.Is(err, ErrUnusable) {
+		t.Fatalf("error = %v beside another state of 200,000 bytes, expected ErrUnusable", err)
+	}
+	services[1].retryTimes.Delete(testGroup)
+	services[1].backlog.addState(otherGroup, 50_000)
+	requireNoError(t, services[1].Receive(t.Context(), request, install))
 }

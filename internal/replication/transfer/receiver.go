@@ -58,6 +58,11 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	if err != nil {
 		return err
 	}
+	if request.IsNeededForQuorum {
+		s.backlog.addState(request.Group, size.ByteCount)
+	} else {
+		s.backlog.removeState(request.Group)
+	}
 	release, err := s.receiving.admitTransfer(ctx, request.From, size.ByteCount)
 	if err != nil {
 		return err

@@ -61,6 +61,7 @@ type Service struct {
 	shortageTime atomic.Pointer[time.Time]
 	// growthBytes is the size of the states that have freed no space, and were installed during the present shortage.
 	growthBytes atomic.Int64
+	backlog     quorumBacklog
 }
 
 // NewService starts to serve peers. run calls serve with a context that ends when the node stops or

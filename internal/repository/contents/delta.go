@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -16,8 +17,12 @@ import (
 type EarlierState interface {
 	record.Scanner
 	// ListDueKeys returns at least the record key of each value that expires at or before clockMillis.
-	ListDueKeys(clockMillis int64) ([][]byte, error)
+	// isComplete is false if they need more than maxBytes of memory.
+	ListDueKeys(clockMillis, maxBytes int64) (keys [][]byte, isComplete bool, err error)
 }
+
+// ErrTooManyDueKeys is the result of a Delta.WritePatch that has written nothing, because of its maxDueBytes.
+var ErrTooManyDueKeys = errors.New("the keys that have expired since the earlier state exceed the memory limit")
 
 // PatchWriter receives ascending keys and ranges. DeleteRange does not affect the keys that it is given.
 type PatchWriter interface {
@@ -64,7 +69,7 @@ func selectPiecesAfter(pieces []repository.Piece, index uint64) []repository.Pie
 	return slices.DeleteFunc(slices.Clone(pieces), func(piece repository.Piece) bool { return piece.AppliedIndex <= index })
 }
 
-// EstimateScanBytes returns the memory of one call of WritePatch.
+// EstimateScanBytes returns the memory of one call of WritePatch, without its maxDueBytes.
 func (d *Delta) EstimateScanBytes() int64 {
 	return repository.EstimateScanBytes(d.pieces, min(DefaultScanBufferBytes, countLogicalBytes(d.pieces)))
 }
@@ -125,11 +130,11 @@ func (s *Snapshot) ListGrantedIDs(ctx context.Context, id base.ShardID) (ids [][
 }
 
 // WritePatch writes what turns Earlier into header and the records of ScanRecords. grantedIDs has the ids of the shard
-// that ListGrantedIDs returns for any shard. It scans only the increments.
+// that ListGrantedIDs returns for any shard. It scans only the increments. maxDueBytes bounds its list of expired keys.
 //
 // One difference can remain: a record that is staged in both states, and that no shard has granted. No index finds it.
 // The recovery rule and record.Transaction.IsAbandoned both treat it as absent.
-func (d *Delta) WritePatch(ctx context.Context, header []byte, grantedIDs [][]byte, patch PatchWriter) error {
+func (d *Delta) WritePatch(ctx context.Context, header []byte, grantedIDs [][]byte, maxDueBytes int64, patch PatchWriter) error {
 	s, slots := d.snapshot, d.snapshot.getSlotRange(d.shard.ID)
 	state, err := s.getPendingState(ctx, d.shard.ID)
 	if err != nil {
@@ -139,7 +144,7 @@ func (d *Delta) WritePatch(ctx context.Context, header []byte, grantedIDs [][]by
 	if writer.resolver.resolution, err = s.getResolution(ctx, d.shard.ID, state); err != nil {
 		return err
 	}
-	unloggedKeys, err := writer.listUnloggedKeys(grantedIDs)
+	unloggedKeys, err := writer.listUnloggedKeys(grantedIDs, maxDueBytes)
 	headerKey := record.AppendKey(nil, slots.start, record.KindHeader, nil)
 	if err == nil {
 		err = patch.DeleteRange(headerKey, record.AppendKey(nil, slots.start, record.KindValue, nil))
@@ -163,9 +168,12 @@ type patchBuilder struct {
 }
 
 // listUnloggedKeys returns the sorted keys of the records that can differ from Earlier although no increment has them.
-func (b *patchBuilder) listUnloggedKeys(grantedIDs [][]byte) ([][]byte, error) {
+func (b *patchBuilder) listUnloggedKeys(grantedIDs [][]byte, maxDueBytes int64) ([][]byte, error) {
 	header := &b.resolver.state.Header
-	keys, err := b.delta.Earlier.ListDueKeys(header.ClockMillis)
+	keys, isComplete, err := b.delta.Earlier.ListDueKeys(header.ClockMillis, maxDueBytes)
+	if !isComplete {
+		return nil, cmp.Or(err, ErrTooManyDueKeys)
+	}
 	for _, pending := range b.resolver.effects {
 		keys = append(keys, pending.recordKey)
 	}

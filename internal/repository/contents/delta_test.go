@@ -3,6 +3,7 @@ package contents
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -29,13 +30,13 @@ func (m recordMap) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	return nil
 }
 
-func (m recordMap) ListDueKeys(clockMillis int64) (keys [][]byte, err error) {
+func (m recordMap) ListDueKeys(clockMillis, maxBytes int64) (keys [][]byte, isComplete bool, err error) {
 	for key, value := range m {
 		if expiryMillis := record.GetExpiry([]byte(key), value); expiryMillis != 0 && expiryMillis <= clockMillis {
 			keys = append(keys, []byte(key))
 		}
 	}
-	return keys, nil
+	return keys, int64(len(bytes.Join(keys, nil))) <= maxBytes, nil
 }
 
 func (m recordMap) Set(key, value []byte) error { m[string(key)] = bytes.Clone(value); return nil }
@@ -77,7 +78,11 @@ func (m *modelCluster) patchCheckpoint(manifest repository.Manifest, checkpoint 
 		grantedIDs = append(grantedIDs, slices.DeleteFunc(ids, func(granted []byte) bool { return m.findShard(granted).entry.ID != id })...)
 	}
 	patched := maps.Clone(checkpoint.records)
-	mustSucceed(m.t, delta.WritePatch(ctx, []byte("header"), grantedIDs, patched))
+	unwritten := recordMap{}
+	if err := delta.WritePatch(ctx, []byte("header"), grantedIDs, -1, unwritten); !errors.Is(err, ErrTooManyDueKeys) || len(unwritten) > 0 {
+		m.t.Fatalf("error = %v and %d records were written without memory for due keys, expected ErrTooManyDueKeys and 0", err, len(unwritten))
+	}
+	mustSucceed(m.t, delta.WritePatch(ctx, []byte("header"), grantedIDs, 1<<30, patched))
 	maps.DeleteFunc(patched, func(key string, value []byte) bool {
 		_, kind, name, _ := record.ParseKey([]byte(key))
 		transaction, _ := record.DecodeTransaction(value)

@@ -20,7 +20,7 @@ func (s *Service) ComputeEvidenceLimit() EvidenceLimit {
 	for _, local := range shards {
 		usedBytes += local.GetEvidenceBytes()
 	}
-	limitBytes := max(space.GetUsableBytes(storage.UseLiveData), 0) / evidenceDiskDivisor
+	limitBytes := max(space.GetUsableBytes(storage.UseLiveData)+space.CheckpointBytes, 0) / evidenceDiskDivisor
 	if space.TotalBytes == 0 || usedBytes <= limitBytes {
 		return EvidenceLimit{}
 	}

@@ -62,6 +62,19 @@ func CheckManifest(fileSystem vfs.FS, directory string) error {
 	return nil
 }
 
+// MeasureManifest returns the size of the manifest in directory, or 0 if it cannot be found.
+func MeasureManifest(fileSystem vfs.FS, directory string) int64 {
+	database, err := pebble.Peek(directory, fileSystem)
+	if err != nil || database.ManifestFilename == "" {
+		return 0
+	}
+	info, err := fileSystem.Stat(database.ManifestFilename)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
 func readSyncedLength(fileSystem vfs.FS, manifestPath string) (length int64, isKnown bool) {
 	file, err := fileSystem.Open(fileSystem.PathJoin(fileSystem.PathDir(manifestPath), lengthFileName))
 	if err != nil {

@@ -98,8 +98,10 @@ func (j *stagingJob) GetStatus() (restore.StageResponse, error) { return j.respo
 func (j *stagingJob) Cancel()                                   { j.cancel() }
 
 // The simulated nodes have no checkpoints. The whole-node simulation covers those.
-func (*stagingJob) ExchangeGrants(restore.StageRequest) <-chan struct{}          { return nil }
-func (restoreNode) ListCheckpointShards(restore.CheckpointTarget) []base.ShardID { return nil }
+func (*stagingJob) ExchangeGrants(restore.StageRequest) <-chan struct{} { return nil }
+func (restoreNode) ListCheckpointShards(restore.CheckpointTarget) ([]base.ShardID, bool) {
+	return nil, false
+}
 func (restoreNode) IsOwnCut(context.Context, string, productionrepository.Manifest) (bool, error) {
 	return false, nil
 }

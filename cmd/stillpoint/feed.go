@@ -23,7 +23,7 @@ type feedFlags struct {
 	repository                        *repositoryFlags
 	selection                         *selectionFlags
 	from, to, fromLocation, partition string
-	follows                           bool
+	follows, allowsMissingIDs         bool
 }
 
 func init() { registerCommand("", newFeedCommand) }
@@ -42,7 +42,8 @@ func newFeedCommand() *cobra.Command {
 
 Applied to the contents of --from, the lines up to any cut line give exactly that cut. Resume with the
 id of the last cut line, and discard the lines after it. A key that was written may be listed although
-its state is the same. The feed fails, and never skips, at a cut that has expired or is PARTIAL.` + selectorHelp,
+its state is the same. The feed fails, and never skips, at a cut that has expired or is PARTIAL,
+and where it cannot tell which series continues its own: choose that one with --source-cluster.` + selectorHelp,
 		Example: `  stillpoint feed --repository /backups/payments --from @now --follow --prefix acct:
   stillpoint feed --repository /backups/payments --from RESTORED_ID --to SAFETY_SNAPSHOT_ID`,
 	}
@@ -52,12 +53,17 @@ its state is the same. The feed fails, and never skips, at a cut that has expire
 	flags.StringVar(&f.to, "to", "", "`ID` of the last cut (default: the newest)")
 	flags.BoolVar(&f.follows, "follow", false, "wait for further cuts")
 	flags.StringVar(&f.partition, "partition", "0/1", "divide the slots, and write only the part `INDEX/COUNT`, counted from 0")
-	flags.StringVar(&f.fromLocation, "from-repository", "", "`location` of the repository whose last cut is --from, if the cluster has left it")
+	flags.StringVar(&f.fromLocation, "from-repository", "", "`location` of a repository that the cluster has left since --from")
+	flags.BoolVar(&f.allowsMissingIDs, "allow-missing-ids", false, "continue between cuts that are further apart than --transaction-retention")
 	_ = command.MarkFlagRequired("from")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options := feed.Options{Location: f.repository.location, Follows: f.follows, Series: f.repository.sourceCluster}
+		options := feed.Options{Location: f.repository.location, FromLocation: f.fromLocation, Follows: f.follows, Series: f.repository.sourceCluster}
 		options.Warn = func(message string) { command.PrintErrln("stillpoint: warning:", message) }
 		options.Changes.ScanOptions = contents.ScanOptions{Prefixes: f.selection.prefixes, Patterns: f.selection.patterns}
+		options.Changes.RequiresAllIDs = !f.allowsMissingIDs
+		if f.follows {
+			command.SetContext(feed.WithOutageRetries(command.Context(), options.Warn))
+		}
 		var err error
 		if options.Changes.StartSlot, options.Changes.EndSlot, err = parsePartition(f.partition); err != nil {
 			return err
@@ -69,12 +75,19 @@ its state is the same. The feed fails, and never skips, at a cut that has expire
 				return f.runFeed(command, options)
 			}
 			if f.fromLocation == "" {
-				return run(source)
+				return run(nil)
 			}
 			return (&repositoryFlags{location: f.fromLocation, keyFiles: f.repository.keyFiles}).withRepository(command, run)
 		})
-		if errors.Is(err, repository.ErrPositionExpired) || errors.Is(err, repository.ErrPartial) {
-			return fmt.Errorf("%w; bring the consumer to a later cut with `stillpoint snapshot diff` or `snapshot dump`, and start from that", err)
+		switch isEndless := f.follows && f.to == ""; {
+		case isEndless && command.Context().Err() != nil && errors.Is(err, context.Canceled):
+			return nil
+		case errors.Is(err, repository.ErrPositionExpired) || errors.Is(err, repository.ErrPartial):
+			return fmt.Errorf("%w; %s", err, feed.SkipAdvice)
+		case errors.Is(err, contents.ErrIDsExpired):
+			return fmt.Errorf("%w; give --allow-missing-ids to continue with the keys and the remaining ids", err)
+		case repository.IsDamage(err):
+			return fmt.Errorf("%w; resume once the object is repaired, or %s", err, feed.SkipAdvice)
 		}
 		return err
 	}
@@ -82,27 +95,32 @@ its state is the same. The feed fails, and never skips, at a cut that has expire
 }
 
 func (f *feedFlags) runFeed(command *cobra.Command, options feed.Options) (err error) {
-	if options.From, err = f.repository.resolvePosition(command, options.FromSource, f.from); err != nil {
+	if options.From, err = f.resolveInAny(command, f.from, options.FromSource, options.Source); err != nil {
 		return fmt.Errorf("--from: %w", err)
 	}
-	if options.Series != "" && !options.From.IsOfCluster(options.Series) {
-		return fmt.Errorf("--from %s is not of the source cluster %.100q", options.From.ID, options.Series)
-	}
 	if f.to != "" {
-		to, err := f.repository.resolvePosition(command, options.Source, f.to)
+		to, err := f.resolveInAny(command, f.to, options.Source, options.FromSource)
 		if err != nil {
 			return fmt.Errorf("--to: %w", err)
 		}
-		if err := checkCutOrder(options.From, to); err != nil {
-			return err
-		}
 		options.To = &to
 	}
-	err = feed.Run(command.Context(), options, command.OutOrStdout())
-	if isEndless := f.follows && f.to == ""; isEndless && errors.Is(err, context.Canceled) {
-		return nil
+	return feed.Run(command.Context(), options, command.OutOrStdout())
+}
+
+// resolveInAny is resolvePosition in the first of sources that is not nil and has the cut.
+func (f *feedFlags) resolveInAny(command *cobra.Command, selector string, sources ...*repository.Repository) (_ repository.Manifest, firstErr error) {
+	for _, source := range sources {
+		if source == nil {
+			continue
+		}
+		cut, err := f.repository.resolvePosition(command, source, selector)
+		if !errors.Is(err, repository.ErrNotFound) {
+			return cut, err
+		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return err
+	return repository.Manifest{}, firstErr
 }
 
 // resolvePosition returns the cut that selector stands for. An id may also be that of a deleted snapshot that is still a recovery point.
@@ -118,16 +136,6 @@ func (f *repositoryFlags) resolvePosition(command *cobra.Command, source *reposi
 		return repository.Manifest{}, err
 	}
 	return opened.Manifest, nil
-}
-
-func checkCutOrder(from, to repository.Manifest) error {
-	if !from.IsOfCluster(to.GetSeries()) {
-		return fmt.Errorf("--from %s and --to %s are cuts of different clusters", from.ID, to.ID)
-	}
-	if to.Precedes(from) {
-		return fmt.Errorf("--from %s was cut after --to %s", from.ID, to.ID)
-	}
-	return nil
 }
 
 // printDiscardedWritesCommand prints the command that lists what a restore has discarded. With --json it goes to stderr.

@@ -84,11 +84,11 @@ func (c PackChecker) CheckPackSize(ctx context.Context, pack Pack) error {
 	if !pack.needsExactSize() {
 		return nil
 	}
-	count, err := c.objects.readObject(ctx, pack.GetPath(), make([]byte, 2), pack.Size-1)
+	count, err := c.objects.readExpectedObject(ctx, pack.GetPath(), make([]byte, 2), pack.Size-1)
 	if err == nil && count != 1 {
 		return pack.newSizeError()
 	}
-	return c.objects.confirmNotFound(ctx, err)
+	return err
 }
 
 // CheckPack reads all of pack and checks its size and checksum. It needs no decryption key. wait, if
@@ -106,9 +106,9 @@ func (c PackChecker) CheckPack(ctx context.Context, pack Pack, wait Pacer) error
 		if err := wait.waitForBytes(ctx, len(buffer)); err != nil {
 			return err
 		}
-		count, err = c.objects.readObject(ctx, path, buffer, size)
+		count, err = c.objects.readExpectedObject(ctx, path, buffer, size)
 		if err != nil {
-			return c.objects.confirmNotFound(ctx, err)
+			return err
 		}
 		checksum = crc32.Update(checksum, castagnoliTable, buffer[:count])
 	}

@@ -140,10 +140,10 @@ func (c PackChecker) readRange(ctx context.Context, pack Pack, buffer []byte, of
 		if offset+int64(end) == pack.Size && pack.needsExactSize() {
 			part = buffer[start : end+1]
 		}
-		count, err := c.objects.readObject(ctx, pack.GetPath(), part, offset+int64(start))
+		count, err := c.objects.readExpectedObject(ctx, pack.GetPath(), part, offset+int64(start))
 		if err == nil && count != end-start {
 			return pack.newSizeError()
 		}
-		return c.objects.confirmNotFound(ctx, err)
+		return err
 	})
 }

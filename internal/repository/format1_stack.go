@@ -72,9 +72,9 @@ func (r *Repository) readTable(ctx context.Context, reference format1TableRefere
 func (r *Repository) readEncodedTable(ctx context.Context, reference format1TableReference) ([]byte, error) {
 	// The extra byte detects appended data.
 	encoded := make([]byte, reference.size+1)
-	length, err := r.readObject(ctx, reference.getPath(), encoded, 0)
+	length, err := r.readExpectedObject(ctx, reference.getPath(), encoded, 0)
 	if err != nil {
-		return nil, r.confirmNotFound(ctx, err)
+		return nil, err
 	}
 	encoded = encoded[:length]
 	if sha256.Sum256(encoded) != reference.hash {

@@ -116,8 +116,10 @@ func (m markerStore) writeFailureRecord(ctx context.Context, record failureRecor
 // writeDeletionRecord is idempotent. It links the record into the series only through a manifest that
 // has deletion.ManifestHash or a valid signature, so that a replaced manifest is never signed.
 func (m markerStore) writeDeletionRecord(ctx context.Context, deletion Deletion) error {
-	manifest, err := m.repository.loadLinkedManifest(ctx, Link{deletion.ID, deletion.ManifestHash})
-	switch err := m.repository.confirmNotFound(ctx, err); {
+	manifest, err := confirmNotFound(ctx, m.repository.objectStore, func() (Manifest, error) {
+		return m.repository.loadLinkedManifest(ctx, Link{deletion.ID, deletion.ManifestHash})
+	})
+	switch {
 	case err == nil:
 		deletion.ManifestHash, deletion.Predecessor = manifest.GetLink().Hash, manifest.Predecessor
 	case IsDamage(err) || isUnverified(err):

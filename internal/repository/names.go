@@ -28,6 +28,7 @@ const (
 	clusterPrefix   = "clusters/"
 	sequencePrefix  = "sequence/"
 	historyPrefix   = "history/"
+	startPrefix     = "starts/"
 	probePrefix     = "probes/"
 	reservePrefix   = "reserve/"
 	dataPrefix      = "data/"

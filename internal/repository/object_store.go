@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
+
+// errObjectListed ends a listing at its first object.
+var errObjectListed = errors.New("an object was listed")
 
 // objectStore reads objects by name, and classifies the errors of its driver. It knows no format and no key.
 type objectStore struct {
@@ -50,9 +54,9 @@ func findObjectCluster(name string) string {
 
 // readExactly fills buffer from offset in the object name. A shorter object is corrupt.
 func (o objectStore) readExactly(ctx context.Context, name string, buffer []byte, offset int64) error {
-	count, err := o.readObject(ctx, name, buffer, offset)
+	count, err := o.readExpectedObject(ctx, name, buffer, offset)
 	if err != nil {
-		return o.confirmNotFound(ctx, err)
+		return err
 	}
 	if count < len(buffer) {
 		return fmt.Errorf("%s is truncated: it has less than %d bytes: %w", name, offset+int64(len(buffer)), base.ErrCorrupt)
@@ -60,15 +64,22 @@ func (o objectStore) readExactly(ctx context.Context, name string, buffer []byte
 	return nil
 }
 
-// confirmNotFound returns err, except that ErrNotFound becomes ErrEmpty if no object exists at all.
-func (o objectStore) confirmNotFound(ctx context.Context, err error) error {
+// readExpectedObject is readObject for an object whose absence is damage.
+func (o objectStore) readExpectedObject(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	return confirmNotFound(ctx, o, func() (int, error) { return o.readObject(ctx, name, buffer, offset) })
+}
+
+// confirmNotFound returns the result of read. A server can answer NoSuchKey during an outage, so ErrNotFound counts only if
+// read returns it again after a successful listing. It becomes ErrEmpty if no object exists at all.
+func confirmNotFound[Result any](ctx context.Context, o objectStore, read func() (Result, error)) (Result, error) {
+	result, err := read()
 	if !errors.Is(err, ErrNotFound) {
-		return err
+		return result, err
 	}
-	if listErr := o.driver.List(ctx, "", func(string, int64) error { return err }); listErr != nil {
-		return listErr
+	if listErr := o.driver.List(ctx, "", func(string, int64) error { return errObjectListed }); !errors.Is(listErr, errObjectListed) {
+		return result, cmp.Or(listErr, ErrEmpty)
 	}
-	return ErrEmpty
+	return read()
 }
 
 // hasObject reports whether the object name exists.

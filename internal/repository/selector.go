@@ -267,6 +267,10 @@ func (s cutSearch) findPredecessor(ctx context.Context, head Statement, id strin
 // ReadManifest returns the manifest of the COMPLETE snapshot or the recovery point id. It returns ErrFailed
 // for a snapshot that is marked FAILED.
 func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, error) {
+	return confirmNotFound(ctx, r.objectStore, func() (Manifest, error) { return r.findManifest(ctx, id) })
+}
+
+func (r *Repository) findManifest(ctx context.Context, id string) (Manifest, error) {
 	manifest, err := r.readSnapshotManifest(ctx, id)
 	if !errors.Is(err, ErrNotFound) {
 		return manifest, err
@@ -280,7 +284,7 @@ func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, err
 	case pointErr != nil:
 		return Manifest{}, pointErr
 	}
-	return Manifest{}, fmt.Errorf("no COMPLETE snapshot has id %s: %w", id, r.confirmNotFound(ctx, ErrNotFound))
+	return Manifest{}, fmt.Errorf("no COMPLETE snapshot has id %s: %w", id, ErrNotFound)
 }
 
 // readPointByID returns nil if id is not a recovery point, or has expired.
@@ -299,6 +303,10 @@ func (r *Repository) readPointByID(ctx context.Context, id string) (*Manifest, e
 // ReadLinkedManifest returns the manifest that Resolve returned with that link, if the cut can still be
 // restored as a snapshot or as a recovery point.
 func (r *Repository) ReadLinkedManifest(ctx context.Context, link Link) (Manifest, error) {
+	return confirmNotFound(ctx, r.objectStore, func() (Manifest, error) { return r.findLinkedManifest(ctx, link) })
+}
+
+func (r *Repository) findLinkedManifest(ctx context.Context, link Link) (Manifest, error) {
 	manifest, err := r.readSnapshotManifest(ctx, link.ID)
 	if IsDamage(err) || errors.Is(err, ErrFailed) {
 		point, pointErr := r.readPointByID(ctx, link.ID)
@@ -306,7 +314,7 @@ func (r *Repository) ReadLinkedManifest(ctx context.Context, link Link) (Manifes
 		case pointErr != nil:
 			return Manifest{}, pointErr
 		case point == nil:
-			return Manifest{}, fmt.Errorf("%s is neither a COMPLETE snapshot nor an unexpired recovery point: %w", link.ID, r.confirmNotFound(ctx, err))
+			return Manifest{}, fmt.Errorf("%s is neither a COMPLETE snapshot nor an unexpired recovery point: %w", link.ID, err)
 		}
 		manifest, err = *point, nil
 	}

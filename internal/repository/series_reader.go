@@ -26,8 +26,10 @@ const (
 func (m Manifest) GetSeries() string { return getClusterID(m.ID) }
 
 // GetClusterID returns the id of the series of the cut without what NewForkID has appended.
-func (m Manifest) GetClusterID() string {
-	series := m.GetSeries()
+func (m Manifest) GetClusterID() string { return GetClusterID(m.GetSeries()) }
+
+// GetClusterID returns series without what NewForkID has appended.
+func GetClusterID(series string) string {
 	if original := forkSuffix.ReplaceAllString(series, ""); len(original) >= minClusterIDLength {
 		return original
 	}
@@ -60,13 +62,11 @@ func (s Selector) ReadPosition(ctx context.Context, id string) (Manifest, error)
 	return Manifest{}, errors.Join(pointErr, fmt.Errorf("%w, or was never in this repository: %w", ErrPositionExpired, err))
 }
 
-// SeriesReader returns every cut of one series in order, also safety snapshots and PARTIAL cuts. It reads statements by name,
+// SeriesReader returns every snapshot and recovery point of one series in order, also safety snapshots and PARTIAL cuts. It reads statements by name,
 // so an incomplete listing cannot make it skip one.
 type SeriesReader struct {
 	// Series is the id of the series.
 	Series string
-	// LastTime is the time of the last statement that was read, or of the position.
-	LastTime time.Time
 	// FirstHeadNumber is the number of the head at the first call of ReadCut.
 	FirstHeadNumber uint64
 
@@ -79,7 +79,7 @@ type SeriesReader struct {
 
 // NewSeriesReader returns a reader of the cuts of series after position. If position is of another series, those are all cuts.
 func NewSeriesReader(source *Repository, series string, position Manifest) *SeriesReader {
-	reader := &SeriesReader{Series: series, LastTime: position.CutTime, repository: source, position: position}
+	reader := &SeriesReader{Series: series, repository: source, position: position}
 	if position.GetSeries() == series {
 		reader.number = position.SequenceNumber
 	}
@@ -97,12 +97,21 @@ func (s *SeriesReader) PollCut(ctx context.Context) (*Manifest, error) {
 		if s.hash != (Hash{}) && statement.PreviousHash != s.hash {
 			return nil, fmt.Errorf("statement %d of %s does not continue the one that was read before it: %w", statement.Number, s.Series, base.ErrCorrupt)
 		}
-		s.number, s.hash, s.LastTime = statement.Number, statement.GetHash(), statement.Time
-		if manifest := statement.Manifest; manifest != nil && manifest.SequenceNumber == statement.Number {
-			s.position = *manifest
-			return manifest, s.waitForManifest(ctx, statement)
+		s.number, s.hash = statement.Number, statement.GetHash()
+		if statement.decidesNamedCut() {
+			s.position = *statement.Manifest
+			return statement.Manifest, s.waitForManifest(ctx, statement)
 		}
 	}
+}
+
+// decidesNamedCut reports whether s decides a snapshot or a recovery point. Without recovery points, a cluster also
+// uploads its changes in cuts whose ids no command accepts.
+func (s Statement) decidesNamedCut() bool {
+	if s.Manifest == nil || s.Manifest.SequenceNumber != s.Number {
+		return false
+	}
+	return s.Manifest.Kind != KindPoint || len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.Number == s.Number
 }
 
 // waitForManifest gives the cluster time to list the snapshot that statement decides, so that other commands accept its id.
@@ -125,6 +134,15 @@ func (s *SeriesReader) ReadCut(ctx context.Context) (*Manifest, error) {
 	if s.position.isFormat1() {
 		return nil, fmt.Errorf("%s is a snapshot of release 0.1, which recorded no sequence of cuts", s.position.ID)
 	}
+	next, err := s.findNextCut(ctx)
+	if errors.Is(err, ErrPositionExpired) {
+		// The cluster may have published or expired a statement meanwhile, or the server have answered NoSuchKey in an outage.
+		return s.findNextCut(ctx)
+	}
+	return next, err
+}
+
+func (s *SeriesReader) findNextCut(ctx context.Context) (*Manifest, error) {
 	head, err := s.repository.ReadHead(ctx, s.Series)
 	if err != nil {
 		return nil, err
@@ -151,7 +169,7 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 	}
 	for _, statement := range []Statement{head, oldest} {
 		if statement.Manifest != nil && statement.Manifest.ID == s.position.ID {
-			s.number, s.hash, s.LastTime = statement.Number, statement.GetHash(), statement.Time
+			s.number, s.hash = statement.Number, statement.GetHash()
 			return s.ReadCut(ctx)
 		}
 	}
@@ -164,88 +182,68 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 		ids = append(ids, run.First.ID)
 	}
 	ids = slices.DeleteFunc(ids, func(id string) bool { return s.number > 0 && compareIDs(id, s.position.ID) <= 0 })
-	if len(ids) == 0 {
-		return nil, fmt.Errorf("%w: no cut after %s remains", ErrPositionExpired, s.position.ID)
-	}
-	next, err := NewSelector(s.repository).ReadPosition(ctx, slices.MinFunc(ids, compareIDs))
-	if err != nil {
-		return nil, err
+	var next Manifest
+	switch {
+	case len(ids) > 0:
+		if next, err = NewSelector(s.repository).ReadPosition(ctx, slices.MinFunc(ids, compareIDs)); err != nil {
+			return nil, err
+		}
+	case head.decidesNamedCut():
+		next = *head.Manifest // Its manifest is not listed yet.
+	default:
+		return nil, s.skipToHead(ctx, head)
 	}
 	if isDirect, err := s.followsDirectly(ctx, next); err != nil {
 		return nil, err
 	} else if !isDirect {
 		return nil, fmt.Errorf("%w: the cuts between %s and %s are gone", ErrPositionExpired, s.position.ID, next.ID)
 	}
-	s.position, s.number, s.hash, s.LastTime = next, next.SequenceNumber, Hash{}, next.CutTime
+	s.position, s.number, s.hash = next, next.SequenceNumber, Hash{}
 	return &next, nil
+}
+
+// skipToHead returns ErrPositionExpired unless the history proves that no cut has followed the position.
+func (s *SeriesReader) skipToHead(ctx context.Context, head Statement) error {
+	if isLast, err := s.hasNoCutUntil(ctx, ""); err != nil {
+		return err
+	} else if !isLast {
+		return fmt.Errorf("%w: no cut after %s remains", ErrPositionExpired, s.position.ID)
+	}
+	s.number, s.hash = head.Number, head.GetHash()
+	return nil
 }
 
 // followsDirectly reports whether the repository proves that no cut lies between the position and next.
 func (s *SeriesReader) followsDirectly(ctx context.Context, next Manifest) (bool, error) {
 	buildsOnPosition := len(next.Tables) > 1 && next.Tables[len(next.Tables)-2].ID == s.position.ID
-	if buildsOnPosition || getAttemptNumber(next.ID) == getAttemptNumber(s.position.ID)+1 {
+	hasNextNumber := s.position.GetSeries() == s.Series && getAttemptNumber(next.ID) == getAttemptNumber(s.position.ID)+1
+	if buildsOnPosition || hasNextNumber {
 		return true, nil
 	}
+	return s.hasNoCutUntil(ctx, next.ID)
+}
+
+// hasNoCutUntil reports whether the history has no cut between the position and the snapshot id, or its end if id is empty.
+func (s *SeriesReader) hasNoCutUntil(ctx context.Context, id string) (bool, error) {
 	history, err := s.repository.ReadHistory(ctx, s.Series)
 	if err != nil || len(history.Problems) > 0 {
 		return false, err
 	}
 	// The history has every snapshot, and says when recovery points were turned on.
 	hasPoints, mayHaveCut := true, s.position.GetSeries() == s.Series
+	if mayHaveCut && s.position.Kind == KindPoint {
+		return false, nil
+	}
 	for _, event := range history.Events {
 		switch {
 		case event.Kind == EventPolicy:
 			hasPoints = parsePolicyDuration(event.Policy, "recovery_interval") != 0
 			mayHaveCut = mayHaveCut || hasPoints
-		case event.Kind == EventSnapshot && event.Snapshot.ID == next.ID:
-			return !mayHaveCut && s.position.Kind != KindPoint, nil
+		case event.Kind == EventSnapshot && event.Snapshot.ID == id:
+			return !mayHaveCut, nil
 		case event.Kind == EventSnapshot:
 			mayHaveCut = hasPoints || event.Snapshot.ID != s.position.ID
 		}
 	}
-	return false, nil
-}
-
-// Successor is a series under which a cluster, or a copy of it, has continued.
-type Successor struct {
-	Series string
-	// StartTime and EndTime are the times of its first and its newest statement.
-	StartTime, EndTime time.Time
-	// IsFork is true if it starts with EventFork.
-	IsFork bool
-}
-
-// ListSuccessors returns the series of the same cluster that started after series and have a cut, oldest first.
-func (s Selector) ListSuccessors(ctx context.Context, series string) (successors []Successor, err error) {
-	ids, err := s.repository.ListSuccessors(ctx, series)
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range ids {
-		head, err := s.repository.ReadHead(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		if head.Manifest == nil {
-			continue
-		}
-		successor, err := s.DescribeStart(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		successor.EndTime = head.Time
-		successors = append(successors, successor)
-	}
-	slices.SortFunc(successors, func(a, b Successor) int { return a.StartTime.Compare(b.StartTime) })
-	return successors, nil
-}
-
-// DescribeStart returns what the first history record of series says. It leaves EndTime zero, and StartTime too without that record.
-func (s Selector) DescribeStart(ctx context.Context, series string) (Successor, error) {
-	first, _, err := s.repository.withoutSignatureChecks().readHistoryRecord(ctx, series, 1)
-	start := Successor{Series: series}
-	for _, event := range first.Events {
-		start.StartTime, start.IsFork = event.Time, start.IsFork || event.Kind == EventFork
-	}
-	return start, ignoreError(err, ErrNotFound)
+	return id == "" && !mayHaveCut, nil
 }

@@ -13,7 +13,7 @@ import (
 // uploads, if it is still there after gracePeriod. A write that loses its file fails, and is repeated.
 func (c Collector) DeleteTemporaryFiles(ctx context.Context, clusterID string, gracePeriod time.Duration) error {
 	prefixes := []string{probePrefix}
-	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, clusterPrefix, reservePrefix, signedPrefix, witness.Prefix} {
+	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, startPrefix, clusterPrefix, reservePrefix, signedPrefix, witness.Prefix} {
 		prefixes = append(prefixes, directory+clusterID)
 	}
 	return c.deleteTemporaryFiles(ctx, gracePeriod, prefixes...)

@@ -31,13 +31,18 @@ type Report struct {
 type line struct{ Type, ID, Key, Value string }
 
 // consumer runs binary, which finds the repository in STILLPOINT_REPOSITORY.
-type consumer struct{ binary, reportPath string }
+type consumer struct {
+	binary, reportPath string
+	// feedFlags are added to `feed`, such as the --source-cluster that it asks for after a lost site.
+	feedFlags []string
+}
 
 func main() {
 	var c consumer
 	flag.StringVar(&c.binary, "stillpoint", "stillpoint", "path of the stillpoint binary")
 	flag.StringVar(&c.reportPath, "report", "report.json", "file with the report and its position")
 	flag.Parse()
+	c.feedFlags = flag.Args()
 	log.Fatal(c.followFeed(context.Background()))
 }
 
@@ -50,7 +55,7 @@ func (c consumer) followFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.runCommand(ctx, slices.Concat([]string{"feed", "--follow", "--from", report.Position}, balanceSelection), func(change line) error {
+	return c.runCommand(ctx, slices.Concat([]string{"feed", "--follow", "--from", report.Position}, balanceSelection, c.feedFlags), func(change line) error {
 		switch change.Type {
 		case "set":
 			report.Balances[change.Key] = change.Value

@@ -15,7 +15,7 @@ func TestRestartedConsumerCountsEachCaptureOnce(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
 	t.Setenv("STILLPOINT_REPOSITORY", cluster.Repository)
 	cluster.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "1s")
-	client, c := cluster.NewClient(), consumer{clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "report.json")}
+	client, c := cluster.NewClient(), consumer{binary: clustertest.BuildBinary(t), reportPath: filepath.Join(t.TempDir(), "report.json")}
 	ctx, cancel := context.WithCancel(clustertest.NewContext(t))
 	cluster.Must(client.Set(ctx, "{acct:idle}:held", 7, 0).Err())
 	cluster.MustCreateSnapshot()

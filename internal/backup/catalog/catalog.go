@@ -82,6 +82,8 @@ type Header struct {
 	Series string `json:"series"`
 	// PreviousSeries is the last earlier series that had a cut.
 	PreviousSeries string `json:"previous_series,omitempty"`
+	// Lineage says which series this one follows.
+	Lineage Lineage `json:"lineage,omitzero"`
 	// Repository is the location of the repository.
 	Repository string `json:"repository"`
 	// Generation is that of the chains.

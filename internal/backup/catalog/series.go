@@ -7,13 +7,33 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
+// maxPredecessorCount bounds Lineage.Predecessors.
+const maxPredecessorCount = 16
+
+// Lineage is what the repository.SeriesStart of a series says. It is read-only. Releases up to 0.3.0 drop it.
+type Lineage struct {
+	// Scope is that of the Ownership under which the cluster writes the series.
+	Scope        *int64                   `json:"scope,omitempty"`
+	Predecessors []repository.Predecessor `json:"predecessors,omitempty"`
+}
+
+// deriveLineage returns the Lineage of a series that replaces the current one.
+func (h *Header) deriveLineage() Lineage {
+	var earlier []repository.Predecessor
+	if h.Head.Cut.ID == "" {
+		earlier = h.Lineage.Predecessors[:min(len(h.Lineage.Predecessors), maxPredecessorCount-1)]
+	}
+	left := repository.Predecessor{Series: h.Series, Repository: h.Repository, Scope: h.Lineage.Scope, LastCut: h.Head.Cut.ID}
+	return Lineage{Scope: h.Lineage.Scope, Predecessors: append(slices.Clip(earlier), left)}
+}
+
 func (p *publisher) handleFork() {
 	p.forkSeries("a copy of this cluster has continued series " + p.catalog.Series)
 }
 
 func (p *publisher) forkSeries(reason string) {
 	oldSeries := p.catalog.Series
-	p.restartSequence(reason)
+	p.restartSequence(reason, p.catalog.deriveLineage())
 	p.catalog.ForkTime = p.now.Wall
 	p.addEvent(repository.Event{Kind: repository.EventFork, Reason: reason})
 	p.reports = append(p.reports, ReportFork{OldSeries: oldSeries, NewSeries: p.catalog.Series})
@@ -21,7 +41,7 @@ func (p *publisher) forkSeries(reason string) {
 
 // restartSequence continues under a new series with new bases. The cluster never again changes or
 // deletes an object of the old series.
-func (p *publisher) restartSequence(reason string) {
+func (p *publisher) restartSequence(reason string, lineage Lineage) {
 	c := &p.catalog
 	events := slices.Concat(cmp.Or(c.Decision, &Decision{}).ClusterEvents, selectClusterEvents(c.Events))
 	c.Decision = nil
@@ -32,7 +52,7 @@ func (p *publisher) restartSequence(reason string) {
 		c.PreviousSeries = c.Series
 	}
 	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, LossCount: c.LossCount, Generation: c.Generation,
-		PreviousSeries: c.PreviousSeries, KeepsPartialFlags: true, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
+		PreviousSeries: c.PreviousSeries, Lineage: lineage, KeepsPartialFlags: true, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
 	c.Snapshots, c.Events = nil, events
 	p.statementState, p.statementError = statementState{lastTicket: p.lastTicket}, nil
 	p.cleanup.resetTimers()
@@ -44,6 +64,7 @@ func (p *publisher) restartSequence(reason string) {
 func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []Action {
 	const reason = "the repository was changed"
 	m.now = now
+	lineage := m.catalog.deriveLineage()
 	if m.catalog.Repository == "" {
 		m.catalog.Window.CoveredTime = now.Wall
 	}
@@ -62,7 +83,7 @@ func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []
 		m.markChanged()
 	}
 	if !hasSequence {
-		m.sequence.restartSequence(reason)
+		m.sequence.restartSequence(reason, lineage)
 	}
 	return m.advance()
 }
@@ -71,6 +92,8 @@ func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []
 type Ownership struct {
 	// LossCount is how often the cluster has lost its incarnation to another with the same id.
 	LossCount int
+	// Scope is the number of the witness scope in which the cluster claims incarnations, or nil if it may claim none.
+	Scope *int64
 	// IsObserving is set while the cluster finds out whether it has lost it again.
 	IsObserving bool
 }
@@ -87,6 +110,10 @@ func (m *Manager) SetOwnership(now Clock, ownership Ownership) []Action {
 		reason := "another cluster with this id holds series " + m.catalog.Series
 		m.attempts.leaveDecidedAttempt(reason)
 		m.sequence.forkSeries(reason)
+	}
+	if lineage := &m.catalog.Lineage; ownership.Scope != nil && (lineage.Scope == nil || *lineage.Scope != *ownership.Scope) {
+		lineage.Scope = ownership.Scope
+		m.markChanged()
 	}
 	return m.Tick(now)
 }

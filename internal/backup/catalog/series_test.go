@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -67,4 +69,24 @@ func TestDecidedAttemptOfALeftSeriesIsNotReportedAsFailed(t *testing.T) {
 			c.expectOutcome("request", StateComplete, "2:UNCONFIRMED 3:COMPLETE")
 		})
 	}
+}
+
+func TestLineageReachesBackToTheLastSeriesWithACut(t *testing.T) {
+	c := newTestCluster(t)
+	expectLineage := func(expected string) {
+		t.Helper()
+		if encoded, _ := json.Marshal(c.manager.GetHeader().Lineage); string(encoded) != expected {
+			t.Errorf("lineage = %s, expected %s", encoded, expected)
+		}
+	}
+	c.run(c.manager.SetOwnership(c.now, Ownership{Scope: new(int64(0))}), nil)
+	first := fmt.Sprintf(`{"cluster_id":"test","repository":%q,"scope":0,"last_cut":%q}`, c.stored.Repository, c.takeSnapshot())
+	c.run(c.manager.SetRepository(c.now, "/other", false), nil)
+	expectLineage(`{"scope":0,"predecessors":[` + first + `]}`)
+	c.replaceManager()
+	c.run(c.manager.SetOwnership(c.now, Ownership{LossCount: 1, Scope: new(int64(7))}), nil)
+	expectLineage(`{"scope":7,"predecessors":[` + first + `,{"cluster_id":"fork","repository":"/other","scope":0}]}`)
+	id := c.takeSnapshot()
+	c.run(c.manager.SetRepository(c.now, "/third", false), nil)
+	expectLineage(`{"scope":7,"predecessors":[{"cluster_id":"fork","repository":"/other","scope":7,"last_cut":"` + id + `"}]}`)
 }

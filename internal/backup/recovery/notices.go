@@ -86,7 +86,7 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 		return err
 	}
 	series, location, _ := strings.Cut(strings.TrimPrefix(document.Key, reform.UnwrittenNoticePrefix), "/")
-	notice.ClusterID = series
+	notice.ClusterID, notice.StoredIn = series, location
 	if writeErr := s.writeNotice(ctx, location, notice); writeErr != nil {
 		newest, err := coordinator.LoadNotice()
 		if err != nil || series == newest.ClusterID && location == newest.Repository || len(coordinator.ListOutdatedVoters(ctx)) > 0 {

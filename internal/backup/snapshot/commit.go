@@ -101,6 +101,9 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 		}
 	}
 	statement, err := c.getWriter(store, action.Target).Stage(ctx, previous, action.Change)
+	if err == nil && statement.Number == 1 {
+		err = c.recordSeriesStart(ctx, store, action)
+	}
 	if errors.Is(err, repository.ErrChainDamaged) {
 		err = errors.Join(err, c.addSuspectedPaths(ctx, repository.ListNamedObjects(err.Error(), action.Series)))
 	} else if err == nil && cut != nil && cut.Manifest.Kind != repository.KindPoint {

@@ -5,12 +5,19 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 func (c *coordinator) getOwnership() catalog.Ownership {
 	isObserving := c.system.IsObserving() // A loss is in the topology before the observation ends.
-	return catalog.Ownership{LossCount: witness.GetScope(c.system.GetTopology()).LossCount, IsObserving: isObserving}
+	current := c.system.GetTopology()
+	scope := witness.GetScope(current)
+	ownership := catalog.Ownership{LossCount: scope.LossCount, IsObserving: isObserving}
+	if current.ClusterVersion.Supports(base.FeatureIncarnations) {
+		ownership.Scope = new(scope.GetNumber())
+	}
+	return ownership
 }
 
 // followOwnership passes the state of the incarnation on to the manager until the term ends.

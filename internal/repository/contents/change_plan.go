@@ -55,6 +55,11 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 		return plan, err
 	}
 	older, newer := plan.before, plan.after
+	// A shard closes only a bucket that has an id.
+	hasRetiredLaterIDs := newer.state.Header.HasIDs && newer.state.Header.GetOldestBucket() > older.state.Header.OpenBucket
+	if options.RequiresAllIDs && hasRetiredLaterIDs && before.Manifest.IsOfCluster(after.Manifest.GetSeries()) {
+		return plan, ErrIDsExpired
+	}
 	// No piece records that a bucket of ids was retired.
 	if options.IncludesIDs && plan.after.state.Header.GetOldestBucket() < plan.before.state.Header.GetOldestBucket() {
 		return plan, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -115,9 +116,16 @@ func (r *rangeComparison) isNewCommit() bool {
 	}
 	// A staged record can move to another bucket when its outcome is logged.
 	_, wasStagedCommit := before.stagedCommits[string(change.Name)]
-	// A restore or a rollback revives the buckets that were retired since its cut. A new generation can add ids to one.
-	wasRetired := before.state.Header.IsOmitted(change.RecordKey) && transaction.Attempt.Generation <= before.snapshot.Manifest.Generation
+	// A restore revives the buckets that were retired since its cut. A new generation can add ids to one, and so can a
+	// cluster that has rolled back. Nothing tells the latter from the revived ones.
+	earlier, later := &before.snapshot.Manifest, &r.after.plan.snapshot.Manifest
+	wasRetired := before.state.Header.IsOmitted(change.RecordKey) && transaction.Attempt.Generation <= earlier.Generation && !mayHaveRolledBack(earlier, later)
 	return !wasStagedCommit && !wasRetired
+}
+
+// mayHaveRolledBack reports whether a bucket that is retired in before and live in after can be so without a restore.
+func mayHaveRolledBack(before, after *repository.Manifest) bool {
+	return before.GetSeries() != after.GetSeries() || before.Generation == after.Generation && before.Precedes(*after)
 }
 
 // decodeTransaction returns the zero Transaction if the record does not exist.

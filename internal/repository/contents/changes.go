@@ -3,6 +3,7 @@ package contents
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"runtime"
 	"sync"
@@ -17,6 +18,9 @@ import (
 // changeParallelism is the number of shards that ScanChanges reads at once. It hides the latency of S3.
 const changeParallelism = 64
 
+// ErrIDsExpired means that two cuts are further apart than the retention of transaction ids.
+var ErrIDsExpired = errors.New("ids that were committed after it may have left --transaction-retention before the next cut")
+
 // Change is a value or a transaction record that differs between two cuts. It and its slices are valid until the next one.
 type Change struct {
 	RecordKey []byte
@@ -27,7 +31,8 @@ type Change struct {
 	// IsExpired is true for a removed value whose expiry time had passed at the cut of After.
 	IsExpired bool
 	// IsNewCommit is true for the record of an id that is committed in the cut of After, and neither committed nor retired in that of Before.
-	// Across a restore, or if After is the earlier cut, it may also be true for an id that they have in different buckets.
+	// Across a restore, or if After is the earlier cut, it may also be true for an id that they have in different buckets. After a rollback,
+	// it is also true for a retired id that has returned.
 	IsNewCommit bool
 }
 
@@ -54,6 +59,8 @@ type ChangeOptions struct {
 	// it is left empty, so a record that was written between the cuts is then reported even if it does not differ.
 	// IsNewCommit stays exact.
 	MayRepeat bool
+	// RequiresAllIDs makes the scan return ErrIDsExpired if an id may have been both committed and retired between the cuts.
+	RequiresAllIDs bool
 }
 
 // ScanChanges finds the records that differ between two cuts, which may be in either order, have any shard counts and be in

@@ -93,8 +93,8 @@ func expectChanges(t *testing.T, before, after scannedCut, options ChangeOptions
 		mustSucceed(t, err)
 		committed, _ := record.DecodeTransaction([]byte(after.records[afterKey]))
 		isRevived := earlierState.Header.IsOmitted([]byte(afterKey)) && committed.Attempt.Generation <= before.Manifest.Generation
-		isNew := afterKey != "" && beforeKey == "" && !isRevived
 		isOneHistory := before.Manifest.Generation == after.Manifest.Generation && before.Manifest.Precedes(after.Manifest)
+		isNew := afterKey != "" && beforeKey == "" && (!isRevived || isOneHistory)
 		if hasMoved := beforeKey != "" && afterKey != "" && afterKey != beforeKey; hasMoved && !isOneHistory {
 			continue
 		}

@@ -14,9 +14,12 @@ type cacheKey struct {
 }
 
 type cacheBlock struct {
-	load sync.Once
-	data []byte
-	err  error
+	// loaded is closed once the other fields are set.
+	loaded chan struct{}
+	data   []byte
+	err    error
+	// isCancelled is set if the context of the loader has ended, so that err concerns no other reader.
+	isCancelled bool
 }
 
 type cachedDriver struct {
@@ -51,28 +54,35 @@ func (c *cachedDriver) ReadAt(ctx context.Context, name string, buffer []byte, o
 
 func (c *cachedDriver) getBlock(ctx context.Context, key cacheKey) ([]byte, error) {
 	c.mutex.Lock()
-	block := c.blocks[key]
-	if block == nil {
-		block = &cacheBlock{}
+	block, isShared := c.blocks[key]
+	if !isShared {
+		block = &cacheBlock{loaded: make(chan struct{})}
 		c.blocks[key] = block
 	}
 	c.mutex.Unlock()
-	block.load.Do(func() {
-		buffer := make([]byte, CacheBlockBytes)
-		count, err := c.Driver.ReadAt(ctx, key.name, buffer, key.offset)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		block.err = err
-		if err != nil {
-			delete(c.blocks, key)
-			return
-		}
-		block.data = append([]byte(nil), buffer[:count]...)
-		c.order, c.byteCount = append(c.order, key), c.byteCount+int64(count)
-		for ; c.byteCount > c.capacityBytes; c.order = c.order[1:] {
-			c.byteCount -= int64(len(c.blocks[c.order[0]].data))
-			delete(c.blocks, c.order[0])
-		}
-	})
+	if !isShared {
+		c.loadBlock(ctx, key, block)
+	} else if <-block.loaded; block.isCancelled {
+		return c.getBlock(ctx, key)
+	}
 	return block.data, block.err
+}
+
+func (c *cachedDriver) loadBlock(ctx context.Context, key cacheKey, block *cacheBlock) {
+	defer close(block.loaded)
+	buffer := make([]byte, CacheBlockBytes)
+	count, err := c.Driver.ReadAt(ctx, key.name, buffer, key.offset)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		block.err, block.isCancelled = err, ctx.Err() != nil
+		delete(c.blocks, key)
+		return
+	}
+	block.data = append([]byte(nil), buffer[:count]...)
+	c.order, c.byteCount = append(c.order, key), c.byteCount+int64(count)
+	for ; c.byteCount > c.capacityBytes; c.order = c.order[1:] {
+		c.byteCount -= int64(len(c.blocks[c.order[0]].data))
+		delete(c.blocks, c.order[0])
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 type readCountingDriver struct {
@@ -42,4 +44,37 @@ func TestCacheReturnsTheStoredBytesWithOneRequestPerBlock(t *testing.T) {
 			t.Fatalf("request count after pass %d = %d, expected %d", pass, store.readCount, expected)
 		}
 	}
+}
+
+// hangingDriver blocks its first read until that is cancelled.
+type hangingDriver struct {
+	Driver
+	hasHung atomic.Bool
+}
+
+func (d *hangingDriver) ReadAt(ctx context.Context, _ string, buffer []byte, _ int64) (int, error) {
+	if !d.hasHung.Swap(true) {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
+	return len(buffer), nil
+}
+
+func TestCachePassesNoCancellationToAnotherReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cached := WithCache(&hangingDriver{}, CacheBlockBytes)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _, _ = cached.ReadAt(ctx, "object", make([]byte, 1), 0) }()
+		synctest.Wait()
+		result := make(chan error)
+		go func() {
+			_, err := cached.ReadAt(t.Context(), "object", make([]byte, 1), 0)
+			result <- err
+		}()
+		synctest.Wait()
+		cancel()
+		if err := <-result; err != nil {
+			t.Errorf("error of the second reader = %v, expected none", err)
+		}
+	})
 }

@@ -1,173 +1,208 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
-	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // cutFinder finds the cuts of a cluster in order, through its changes of series.
 type cutFinder struct {
 	Options
-	position  repository.Manifest
-	reader    *repository.SeriesReader
-	registers witness.Store
+	stores   []*store
+	graph    seriesGraph
+	position repository.Manifest
+	// current is the series of reader. Its cuts before minGeneration are omitted.
+	current       *series
+	reader        *repository.SeriesReader
+	minGeneration base.Generation
+	// chosenIDs has the series that the user has chosen and the feed has not reached, and chosen the next step to the first of them.
+	chosenIDs []string
+	chosen    *transition
+	// isLeft has the series that the feed has left without being told to.
+	isLeft  map[string]bool
+	writers writerObserver
 	// checkTime is when searchCut last ended.
 	checkTime time.Time
-	// isCopy has the series that were written while the current one had a running cluster.
-	isCopy map[string]bool
-	// noticedLocation is the nodes' name for this repository, if that is another.
-	noticedLocation string
+	// hasWarned has the messages that Warn has received.
+	hasWarned map[string]bool
+	// aliasVersion is that of a notice whose repository has turned out to be another name of this one.
+	aliasVersion uint64
 }
 
-func newCutFinder(ctx context.Context, options Options) (*cutFinder, error) {
-	series, source := options.From.GetSeries(), options.Source
-	if options.FromSource != source && errors.Is(source.CheckCluster(ctx, series), repository.ErrSequenceMissing) {
-		source = options.FromSource
-		next, err := repository.NewSeriesReader(source, series, options.From).ReadCut(ctx)
-		if next != nil {
-			err = fmt.Errorf("--from-repository has the later cut %s; read its feed to the end first", next.ID)
+func newCutFinder(ctx context.Context, options Options) (c *cutFinder, err error) {
+	c = &cutFinder{Options: options, position: options.From, isLeft: map[string]bool{}, hasWarned: map[string]bool{}}
+	c.stores = []*store{{options.Source, options.Location, repository.NewSeriesIndex(options.Source)}}
+	if options.FromSource != nil {
+		c.stores = append(c.stores, &store{options.FromSource, options.FromLocation, repository.NewSeriesIndex(options.FromSource)})
+	}
+	if c.graph, err = readGraph(ctx, c.stores); err != nil {
+		return nil, err
+	}
+	first := c.graph.findSeries(options.From.GetSeries())
+	if first == nil {
+		return nil, fmt.Errorf("%w: it has no statement of series %s, as after release 0.1, which recorded no sequence of cuts", repository.ErrSequenceMissing, options.From.GetSeries())
+	}
+	// A consumer keeps its flags after the feed has passed that series.
+	named := c.graph.findSeries(options.Series)
+	isPassed := options.Series == first.getClusterID() || c.graph.listAncestors(first)[options.Series] ||
+		named != nil && named.hasCuts() && !named.getLastTime().After(c.position.CutTime) && !c.graph.listAncestors(named)[first.Series] && named.Time.Before(first.Time)
+	if options.Series != "" && !isPassed {
+		c.chosenIDs = append(c.chosenIDs, options.Series)
+	}
+	if to := options.To; to != nil {
+		// A record of the order of two series counts before their clocks.
+		last := c.graph.findSeries(to.GetSeries())
+		if to.Precedes(options.From) && (last == nil || last.Series == first.Series || !c.graph.listAncestors(last)[first.Series]) {
+			return nil, fmt.Errorf("--from %s was cut after --to %s", options.From.ID, to.ID)
 		}
-		if err != nil {
+		c.chosenIDs = append(c.chosenIDs, to.GetSeries())
+	}
+	return c, c.enterSeries(ctx, transition{next: first})
+}
+
+func (c *cutFinder) warnOnce(format string, arguments ...any) {
+	if message := fmt.Sprintf(format, arguments...); !c.hasWarned[message] {
+		c.hasWarned[message] = true
+		c.Warn(message)
+	}
+}
+
+func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
+	if c.current != nil {
+		if c.current.lacksCut(step.origin.LastCut) {
+			return newMissingSeriesError(step.next, &step.origin)
+		}
+		c.isLeft[c.current.Series] = c.chosen == nil
+		c.warnOnce("the feed leaves series %s, and continues in series %s", c.current.Series, step.next.Series)
+	}
+	c.current, c.minGeneration, c.chosen = step.next, step.generation, nil
+	c.reader = repository.NewSeriesReader(c.current.store.source, c.current.Series, c.position)
+	for len(c.chosenIDs) > 0 && c.chosenIDs[0] == c.current.Series {
+		c.chosenIDs = c.chosenIDs[1:]
+	}
+	if len(c.chosenIDs) == 0 {
+		return nil
+	}
+	target := c.graph.findSeries(c.chosenIDs[0])
+	if target == nil {
+		return fmt.Errorf("the repository has no series %.100q", c.chosenIDs[0])
+	}
+	if c.graph.listAncestors(c.current)[target.Series] {
+		return fmt.Errorf("series %s precedes series %s; %s", target.Series, c.current.Series, SkipAdvice)
+	}
+	chosen, err := c.graph.findFirstTransition(ctx, c.current, target, c.position)
+	c.chosen = &chosen
+	return err
+}
+
+// updateGraph also moves the reader to the store that now has the most of its series.
+func (c *cutFinder) updateGraph(ctx context.Context) (err error) {
+	if c.graph, err = readGraph(ctx, c.stores); err != nil {
+		return err
+	}
+	current := c.graph.findSeries(c.current.Series)
+	if current == nil {
+		return nil // The reader reports that.
+	}
+	if current.store != c.current.store {
+		c.reader = repository.NewSeriesReader(current.store.source, current.Series, c.position)
+	}
+	c.current = current
+	return nil
+}
+
+// readCut returns the next result of read that belongs to the feed, or nil.
+func (c *cutFinder) readCut(ctx context.Context, read func(context.Context) (*repository.Manifest, error)) (*repository.Manifest, error) {
+	for {
+		next, err := read(ctx)
+		switch {
+		case next == nil || err != nil:
 			return nil, err
+		case c.isAfterBranch(next):
+			if err := c.enterChosenSeries(ctx); err != nil {
+				return nil, err
+			}
+			return c.searchCut(ctx)
+		case next.Generation >= c.minGeneration:
+			return next, nil
 		}
 	}
-	return &cutFinder{
-		Options: options, position: options.From, reader: repository.NewSeriesReader(source, series, options.From),
-		registers: new(witness.Client).GetReaderStore(options.Location, options.From.GetClusterID()), isCopy: map[string]bool{},
-	}, nil
+}
+
+// isAfterBranch reports whether another copy of the cluster took next after the chosen series had started.
+func (c *cutFinder) isAfterBranch(next *repository.Manifest) bool {
+	switch {
+	case c.chosen == nil:
+		return false
+	case c.chosen.next.hasUnknownOrigin():
+		return !c.chosen.next.Time.IsZero() && next.CutTime.After(c.chosen.next.Time)
+	}
+	return c.chosen.origin.HeadNumber > 0 && next.SequenceNumber > c.chosen.origin.HeadNumber
+}
+
+// enterChosenSeries warns of each series that the choice omits. Without a record, --to alone omits none.
+func (c *cutFinder) enterChosenSeries(ctx context.Context) error {
+	next := c.chosen.next
+	for _, other := range c.graph {
+		isBetween := other.Series != c.current.Series && other.Time.Before(next.Time) && other.getLastTime().After(c.position.CutTime)
+		if !isBetween || !other.hasCuts() || other.getClusterID() != c.current.getClusterID() {
+			continue
+		}
+		if !c.chosen.isRecorded && c.chosenIDs[0] != c.Series {
+			return newUnknownOriginError(c.current, []*series{other, next})
+		}
+		c.warnOnce("series %s is not on the way to series %s, so the feed omits its cuts", other.Series, c.chosenIDs[0])
+	}
+	return c.enterSeries(ctx, *c.chosen)
 }
 
 // searchCut returns the next cut of the current series or of the one that continues it, or nil if there is none yet.
 func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error) {
 	for {
-		if next, err := c.reader.ReadCut(ctx); next != nil || err != nil {
-			return next, err
-		}
-		successor, err := c.selectSuccessor(ctx)
-		if err != nil {
+		if err := c.updateGraph(ctx); err != nil {
 			return nil, err
 		}
-		if successor == "" {
-			return nil, c.checkLocation(ctx)
-		}
-		// The series may have got its last cut since it was read.
-		if next, err := c.reader.ReadCut(ctx); next != nil || err != nil {
+		next, err := c.readCut(ctx, c.reader.ReadCut)
+		if next != nil || err != nil || c.To != nil && c.chosen == nil {
 			return next, err
 		}
-		c.enterSeries(successor)
-	}
-}
-
-func (c *cutFinder) enterSeries(series string) {
-	c.Warn(fmt.Sprintf("the cluster has left series %s, and the feed continues in series %s", c.reader.Series, series))
-	c.reader = repository.NewSeriesReader(c.Source, series, c.position)
-}
-
-// skipCutOfCopy returns next, unless another cluster took it after the chosen series had branched off. It then returns the first cut of that series.
-func (c *cutFinder) skipCutOfCopy(ctx context.Context, next *repository.Manifest) (*repository.Manifest, error) {
-	if c.Series == "" || c.Series == c.reader.Series || c.Series == next.GetClusterID() {
-		return next, nil
-	}
-	start, err := repository.NewSelector(c.Source).DescribeStart(ctx, c.Series)
-	if err != nil || !start.StartTime.After(c.position.CutTime) || !next.CutTime.After(start.StartTime) {
-		return next, err
-	}
-	c.enterSeries(c.Series)
-	return c.searchCut(ctx)
-}
-
-// selectSuccessor returns the series in which the cluster of the current one has continued, or "".
-func (c *cutFinder) selectSuccessor(ctx context.Context) (string, error) {
-	if c.To != nil && c.Series == c.reader.Series {
-		return "", nil
-	}
-	successors, err := repository.NewSelector(c.Source).ListSuccessors(ctx, c.reader.Series)
-	successors = slices.DeleteFunc(successors, func(successor repository.Successor) bool {
-		hasEnded := successor.EndTime.Before(c.reader.LastTime)
-		return successor.Series != c.Series && (hasEnded || c.isCopy[successor.Series])
-	})
-	if err != nil || len(successors) == 0 {
-		return "", err
-	}
-	if series := selectNextSeries(successors, c.Series); series != "" {
-		return series, nil
-	}
-	// A copy of a running cluster starts a series too.
-	first := successors[0]
-	hasEnded, err := c.hasSeriesEnded(ctx, first)
-	if err != nil {
-		return "", err
-	}
-	if !hasEnded {
-		for _, successor := range successors {
-			c.isCopy[successor.Series] = true
-			c.Warn(fmt.Sprintf("a copy of the cluster writes series %s; the feed stays in series %s", successor.Series, c.reader.Series))
-		}
-		return "", nil
-	}
-	overlapsNext := len(successors) > 1 && successors[1].StartTime.Before(first.EndTime)
-	overlapsCurrent := first.StartTime.Before(c.reader.LastTime)
-	if overlapsCurrent && c.Series == c.reader.Series {
-		c.isCopy[first.Series] = true
-		return "", nil
-	}
-	if overlapsNext || overlapsCurrent {
-		return "", fmt.Errorf("%w: copies of the cluster have written at the same time; choose series %s or a later one, such as %s, with --source-cluster",
-			repository.ErrAmbiguous, c.reader.Series, first.Series)
-	}
-	return first.Series, nil
-}
-
-// selectNextSeries returns the first of successors that ended before target started, or else target, or "" if that is none of them.
-func selectNextSeries(successors []repository.Successor, target string) string {
-	index := slices.IndexFunc(successors, func(successor repository.Successor) bool { return successor.Series == target })
-	for _, successor := range successors[:index+1] {
-		if successor.Series == target || successor.EndTime.Before(successors[index].StartTime) {
-			return successor.Series
-		}
-	}
-	return ""
-}
-
-// hasSeriesEnded reports whether the cluster that started the current series has itself started successor, or has
-// stopped claiming its incarnation.
-func (c *cutFinder) hasSeriesEnded(ctx context.Context, successor repository.Successor) (bool, error) {
-	// A cluster leaves a series that an operator has written to.
-	if head, err := c.Source.ReadHead(ctx, c.reader.Series); head.IsRetired || err != nil {
-		return head.IsRetired, err
-	}
-	start, err := repository.NewSelector(c.Source).DescribeStart(ctx, c.reader.Series)
-	if err != nil {
-		return false, err
-	}
-	return c.registers.HasLeftSeries(ctx, start.StartTime, successor.EndTime, successor.IsFork)
-}
-
-// checkLocation fails if the feed would wait for a cluster that has moved to another repository. A notice alone does not
-// prove that, because the nodes may have another name for this one.
-func (c *cutFinder) checkLocation(ctx context.Context) error {
-	notice, _ := c.registers.ReadNotice(ctx, c.reader.Series) // A reader of cuts needs no access to the registers.
-	if notice.Repository == "" || notice.Repository == c.noticedLocation || repository.IsSameLocation(notice.Repository, c.Location) {
-		return nil
-	}
-	message := fmt.Sprintf("the cluster now writes to the repository %.200q; give that as --repository, and this one as --from-repository", notice.Repository)
-	if c.Follows {
-		// A claim may have been on its way when the cluster moved.
-		for range 2 {
-			if hasEnded, err := c.hasSeriesEnded(ctx, repository.Successor{IsFork: true}); hasEnded || err != nil {
-				return cmp.Or(err, errors.New(message))
+		if c.chosen != nil {
+			if err := c.enterChosenSeries(ctx); err != nil {
+				return nil, err
 			}
+			continue
 		}
-	} else {
-		c.Warn(message)
+		successor, refusal := c.selectSuccessor(ctx)
+		if errors.Is(refusal, errNoAnswer) && c.Follows {
+			c.warnOnce("waiting for the repository: %v", errNoAnswer)
+			return nil, nil
+		}
+		if successor == nil && refusal == nil {
+			return nil, nil
+		}
+		// The series may have got its last cut since it was read.
+		if next, err := c.readCut(ctx, c.reader.ReadCut); next != nil || err != nil {
+			return next, err
+		}
+		if refusal != nil {
+			return nil, refusal
+		}
+		if c.isLeft[successor.Series] {
+			return nil, fmt.Errorf("the predecessors of series %s form a cycle: %w", successor.Series, base.ErrCorrupt)
+		}
+		if err := c.enterSeries(ctx, transition{next: successor, origin: *successor.findPredecessor(c.current.Series)}); err != nil {
+			return nil, err
+		}
 	}
-	c.noticedLocation = notice.Repository
-	return nil
+}
+
+// listSeries returns the other series that isSelected accepts.
+func (c *cutFinder) listSeries(isSelected func(*series) bool) []*series {
+	return slices.DeleteFunc(slices.Clone(c.graph), func(s *series) bool { return s.Series == c.current.Series || !isSelected(s) })
 }

@@ -25,44 +25,48 @@ const (
 	cacheBytes = 384 << 20
 )
 
+// SkipAdvice is the step after which a consumer can continue without the cuts that the feed cannot list.
+const SkipAdvice = "bring the consumer to a later cut with `stillpoint snapshot diff` or `snapshot dump`, and start from that"
+
 // Options describes a feed.
 type Options struct {
 	// Source is the repository at Location.
 	Source   *repository.Repository
 	Location string
-	// From is the cut that the consumer has. FromSource is its repository: Source, or one that the cluster left after From.
-	From       repository.Manifest
-	FromSource *repository.Repository
+	// FromSource, unless nil, is a repository at FromLocation that the cluster has left.
+	FromSource   *repository.Repository
+	FromLocation string
+	// From is the cut that the consumer has.
+	From repository.Manifest
 	// To, unless nil, is the last cut. Without it the feed ends at the newest cut, unless Follows is set.
 	To      *repository.Manifest
 	Follows bool
-	// Series, unless empty, is the series to follow if copies of the cluster have written several.
+	// Series, unless empty, is the series that the user has chosen. It can be of a cluster that has restored a cut of this one.
 	Series  string
 	Changes contents.ChangeOptions
 	// Warn receives messages for the operator.
 	Warn func(message string)
 }
 
+// WithOutageRetries returns a context in which reads wait through an outage of S3, and report it to warn.
+func WithOutageRetries(ctx context.Context, warn func(message string)) context.Context {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	return driver.WithEndlessRetries(ctx, func(err error) {
+		warnings.Do(func() { warn("waiting for the repository: " + err.Error()) })
+	})
+}
+
 // Run writes the lines of each cut after options.From to output. It returns an error rather than omit a cut.
 func Run(ctx context.Context, options Options, output io.Writer) error {
-	if options.Follows {
-		warnings := rate.Sometimes{Interval: time.Minute}
-		ctx = driver.WithEndlessRetries(ctx, func(err error) {
-			warnings.Do(func() { options.Warn("waiting for the repository: " + err.Error()) })
-		})
+	options.Source = options.Source.WithReaderCaches(cacheBytes)
+	if options.FromSource != nil {
+		options.FromSource = options.FromSource.WithReaderCaches(cacheBytes / 4)
 	}
-	source, fromSource := options.Source.WithReaderCaches(cacheBytes), options.FromSource
-	if fromSource == options.Source {
-		fromSource = source
-	}
-	if options.To != nil {
-		options.Series = options.To.GetSeries()
-	}
-	before, err := openCompleteCut(ctx, fromSource, options.From, nil)
+	cuts, err := newCutFinder(ctx, options)
 	if err != nil {
 		return err
 	}
-	cuts, err := newCutFinder(ctx, options)
+	before, err := openCompleteCut(ctx, cuts.current.store.source, options.From, nil)
 	if err != nil {
 		return err
 	}
@@ -71,6 +75,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		if next == nil && err == nil {
 			return nil
 		}
+		source := cuts.current.store.source
 		var after *contents.Snapshot
 		if err == nil {
 			after, err = openCompleteCut(ctx, source, *next, before)
@@ -112,15 +117,12 @@ func explainError(ctx context.Context, source *repository.Repository, position r
 func (c *cutFinder) waitForCut(ctx context.Context) (next *repository.Manifest, err error) {
 	for {
 		if !c.checkTime.IsZero() {
-			next, err = c.reader.PollCut(ctx)
+			next, err = c.readCut(ctx, c.reader.PollCut)
 		}
 		isCheckDue := !c.Follows || time.Since(c.checkTime) >= checkInterval
 		if next == nil && err == nil && isCheckDue {
 			next, err = c.searchCut(ctx)
 			c.checkTime = time.Now()
-		}
-		if next != nil && err == nil {
-			next, err = c.skipCutOfCopy(ctx, next)
 		}
 		switch {
 		case err != nil:
@@ -143,7 +145,7 @@ func (c *cutFinder) waitForCut(ctx context.Context) (next *repository.Manifest, 
 // saw, so that it ends even if the consumer is slower than the cluster.
 func (c *cutFinder) isBeyondEnd(next *repository.Manifest) bool {
 	if c.To != nil {
-		return next.GetSeries() == c.Series && c.To.Precedes(*next)
+		return next.GetSeries() == c.To.GetSeries() && c.To.Precedes(*next)
 	}
-	return !c.Follows && next.SequenceNumber > c.reader.FirstHeadNumber
+	return !c.Follows && c.chosen == nil && next.SequenceNumber > c.reader.FirstHeadNumber
 }

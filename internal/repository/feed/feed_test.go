@@ -1,24 +1,27 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 const clusterID = "testcluster1"
+
+var secondID, thirdID = repository.NewForkID(clusterID, 2), repository.NewForkID(clusterID, 1)
 
 type testRepository struct {
 	t        *testing.T
@@ -28,12 +31,11 @@ type testRepository struct {
 
 // runWithRepository runs test with a simulated clock.
 func runWithRepository(t *testing.T, test func(testRepository)) {
+	// Two collections empty the pools of zstd encoders, whose channels belong to the previous bubble.
+	runtime.GC()
+	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
-		r := testRepository{t: t, location: t.TempDir()}
-		var err error
-		r.source, err = repository.Open(t.Context(), r.location, repository.Options{})
-		r.must(err)
-		test(r)
+		test(testRepository{t: t}.openOtherRepository())
 	})
 }
 
@@ -44,12 +46,42 @@ func (r testRepository) must(err error) {
 	}
 }
 
+// openOtherRepository returns an empty repository in the same simulated time.
+func (r testRepository) openOtherRepository() testRepository {
+	other := testRepository{t: r.t, location: r.t.TempDir()}
+	var err error
+	other.source, err = repository.Open(r.t.Context(), other.location, repository.Options{})
+	r.must(err)
+	return other
+}
+
+// startSeries starts a series without a repository.SeriesStart, as release 0.3.0 does.
 func (r testRepository) startSeries(series string) *contentstest.Builder {
 	time.Sleep(time.Second)
 	builder := contentstest.NewBuilder(r.t, r.source, series, 2)
 	builder.Kind = repository.KindPoint
 	builder.PublishChange(repository.Change{Time: time.Now(), Events: []repository.Event{{Kind: repository.EventPolicy}}})
 	return builder
+}
+
+// startRecordedSeries starts a series in scope after predecessors.
+func (r testRepository) startRecordedSeries(series string, scope int64, predecessors ...repository.Predecessor) *contentstest.Builder {
+	time.Sleep(time.Second)
+	for index := range predecessors {
+		if predecessor := &predecessors[index]; *predecessor.Scope != scope && predecessor.Repository == r.location {
+			incarnation, err := r.getRegisters(predecessor.Series, *predecessor.Scope).ReadIncarnation(r.t.Context())
+			r.must(err)
+			predecessor.Incarnation = incarnation.Number
+			predecessor.HeadNumber, err = r.source.FindHeadNumber(r.t.Context(), predecessor.Series)
+			r.must(err)
+		}
+	}
+	r.must(r.source.WriteSeriesStart(r.t.Context(), repository.SeriesStart{Series: series, Time: time.Now(), Scope: &scope, Predecessors: predecessors}))
+	return r.startSeries(series)
+}
+
+func (r testRepository) describeSeries(series string, scope int64) repository.Predecessor {
+	return repository.Predecessor{Series: series, Repository: r.location, Scope: &scope}
 }
 
 func (r testRepository) publishValue(builder *contentstest.Builder, value string) repository.Manifest {
@@ -60,58 +92,59 @@ func (r testRepository) publishValue(builder *contentstest.Builder, value string
 	return manifest
 }
 
-// startCoordinator claims incarnations in the encoded witness.Scope until stop is called.
-func (r testRepository) startCoordinator(scope string) (stop func()) {
-	store := new(witness.Client).GetStore(&topology.Topology{ClusterID: clusterID, RepositoryURL: r.location, Documents: map[string][]byte{witness.ScopeKey: []byte(scope)}})
+func (r testRepository) getRegisters(series string, scope int64) witness.Store {
+	return new(witness.Client).GetReaderStore(r.location, repository.GetClusterID(series)).WithScopeNumber(scope)
+}
+
+// startCoordinator claims incarnations of scope until stop is called.
+func (r testRepository) startCoordinator(scope int64) (stop func()) {
+	store := r.getRegisters(clusterID, scope)
 	ctx, cancel := context.WithCancel(r.t.Context())
+	claim, err := store.ReadIncarnation(ctx)
+	r.must(err)
 	go func() {
-		for claim := (witness.Incarnation{HolderID: "holder"}); ctx.Err() == nil; _ = syncutil.Sleep(ctx, witness.ClaimInterval) {
+		for claim.HolderID = "holder"; ctx.Err() == nil; _ = syncutil.Sleep(ctx, witness.ClaimInterval) {
 			claim.Number++
 			if _, err := store.ClaimIncarnation(ctx, claim); err != nil && ctx.Err() == nil {
 				r.t.Error(err)
 			}
 		}
 	}()
+	synctest.Wait()
 	return cancel
 }
 
-func (r testRepository) expectValues(options Options, expectedValues string, expectedErr error) {
-	r.t.Helper()
-	options.Source, options.FromSource, options.Location, options.Warn = r.source, r.source, r.location, func(string) {}
-	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+// runFeed returns the value of "key" in each cut, with "!" before that of a restore, and the warnings.
+func (r testRepository) runFeed(options Options) (values, warnings string, err error) {
+	options.Source, options.Location, options.Warn = r.source, r.location, func(message string) { warnings += message + "\n" }
+	ctx, cancel := context.WithTimeout(r.t.Context(), 2*time.Minute)
 	defer cancel()
-	var output, values strings.Builder
-	err := Run(ctx, options, &output)
-	for _, match := range regexp.MustCompile(`"value":"(\w)"}\n{"type":"cut"`).FindAllStringSubmatch(output.String(), -1) {
-		values.WriteString(match[1])
+	var output strings.Builder
+	err = Run(ctx, options, &output)
+	for _, match := range regexp.MustCompile(`"value":"(\w)"}\n{"type":"cut"|"restore"`).FindAllStringSubmatch(output.String(), -1) {
+		values += cmp.Or(match[1], "!")
 	}
-	if values.String() != expectedValues || !errors.Is(err, expectedErr) {
-		r.t.Errorf("values of the cuts = %q with error %v, expected %q with error %v", &values, err, expectedValues, expectedErr)
-	}
+	return values, warnings, err
 }
 
-func TestFeedEntersANewSeriesOnlyOnceItsClusterHasStopped(t *testing.T) {
-	runWithRepository(t, func(r testRepository) {
-		original, forkID := r.startSeries(clusterID), repository.NewForkID(clusterID, 1)
-		stop := r.startCoordinator("")
-		from := r.publishValue(original, "a")
-		r.publishValue(original, "b")
-		r.startCoordinator(`{"copy_time":"` + time.Now().Format(time.RFC3339) + `"}`)
-		fork := r.startSeries(forkID)
-		to := r.publishValue(fork, "x")
-		r.publishValue(fork, "y")
-		r.expectValues(Options{From: from, Follows: true}, "b", context.DeadlineExceeded)
-		r.expectValues(Options{From: from, To: &to}, "bx", nil)
-		stop()
-		r.expectValues(Options{From: from}, "bxy", nil)
-		r.expectValues(Options{From: from, Follows: true}, "bxy", context.DeadlineExceeded)
+func (r testRepository) expectValues(options Options, expectedValues string, expectedErr error) (warnings string) {
+	r.t.Helper()
+	values, warnings, err := r.runFeed(options)
+	if values != expectedValues || !errors.Is(err, expectedErr) {
+		r.t.Errorf("values of the cuts = %q with error %v, expected %q with error %v", values, err, expectedValues, expectedErr)
+	}
+	return warnings
+}
 
-		r.publishValue(original, "c")
-		r.publishValue(fork, "z")
-		r.expectValues(Options{From: from}, "bc", repository.ErrAmbiguous)
-		r.expectValues(Options{From: from, Series: clusterID}, "bc", nil)
-		r.expectValues(Options{From: from, Series: forkID}, "bxyz", nil)
-	})
+// expectRefusal expects an error that has each of texts.
+func (r testRepository) expectRefusal(options Options, expectedValues string, texts ...string) {
+	r.t.Helper()
+	values, _, err := r.runFeed(options)
+	for _, text := range texts {
+		if values != expectedValues || err == nil || !strings.Contains(err.Error(), text) {
+			r.t.Errorf("values of the cuts = %q with error %v, expected %q and an error with %q", values, err, expectedValues, text)
+		}
+	}
 }
 
 func TestFeedStopsAtAPartialExpiredOrLostCut(t *testing.T) {
@@ -133,5 +166,36 @@ func TestFeedStopsAtAPartialExpiredOrLostCut(t *testing.T) {
 		r.expectValues(Options{From: first, Follows: true}, "", repository.ErrPositionExpired)
 		r.must(os.Remove(filepath.Join(r.location, "sequence", clusterID, "999999999", "994")))
 		r.expectValues(Options{From: third, Follows: true}, "", repository.ErrPositionExpired)
+	})
+}
+
+func TestFeedListsOnlyCutsFromWhichItCanResume(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		builder := r.startSeries(clusterID)
+		builder.PublishChange(repository.Change{Time: time.Now(), Events: []repository.Event{{Kind: repository.EventPolicy, Policy: []byte(`{"recovery_interval":"0s"}`)}}})
+		builder.Kind, builder.HasNoRecoveryPoints = repository.KindManual, true
+		first := r.publishValue(builder, "a")
+		builder.Kind = repository.KindPoint
+		for _, value := range []string{"x", "y"} {
+			builder.Set("key", value, 0)
+			builder.Publish()
+		}
+		r.expectValues(Options{From: first}, "", nil)
+		builder.PublishChange(repository.Change{Time: time.Now(), OldestNumber: first.SequenceNumber + 2})
+		r.expectValues(Options{From: first}, "", nil)
+		builder.Kind = repository.KindManual
+		r.publishValue(builder, "b")
+		r.expectValues(Options{From: first}, "b", nil)
+	})
+}
+
+func TestFeedStopsAtRemovedCutsOfANewSeries(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		from := r.publishValue(r.startRecordedSeries(clusterID, 0), "a")
+		next := r.startRecordedSeries(secondID, 0, r.describeSeries(clusterID, 0))
+		r.publishValue(next, "b")
+		kept := r.publishValue(next, "c") // Its attempt number follows that of from.
+		next.PublishChange(repository.Change{Time: time.Now(), OldestNumber: kept.SequenceNumber})
+		r.expectValues(Options{From: from}, "", repository.ErrPositionExpired)
 	})
 }

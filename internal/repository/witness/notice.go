@@ -21,6 +21,9 @@ type Notice struct {
 	TopologyVersion uint64 `json:"topology_version"`
 	// Repository is the location of the cluster's repository.
 	Repository string `json:"repository"`
+	// StoredIn is the nodes' name for the repository that holds the notice. It differs from Repository only after a move.
+	// Releases up to 0.3.0 leave it empty.
+	StoredIn string `json:"stored_in,omitempty"`
 	// WritePause is the document that pauses writes, if they are paused.
 	WritePause string `json:"write_pause,omitempty"`
 }

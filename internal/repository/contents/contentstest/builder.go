@@ -22,6 +22,10 @@ type Builder struct {
 	Kind repository.Kind
 	// CutTime, if not zero, is that of the following cuts.
 	CutTime time.Time
+	// Generation, if not zero, is that of the following cuts.
+	Generation base.Generation
+	// HasNoRecoveryPoints keeps the following cuts out of the recovery window.
+	HasNoRecoveryPoints bool
 	// MayHavePartialTransactions is that of the following cuts.
 	MayHavePartialTransactions bool
 	// TransactionChecksum is that of the following manifests.
@@ -101,14 +105,21 @@ func (b *Builder) Publish() string {
 	b.writePieces(id)
 	now := cmp.Or(b.CutTime, time.Now())
 	manifest := repository.Manifest{
-		ID: id, Kind: b.Kind, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Recipients: b.Recipients,
+		ID: id, Kind: b.Kind, Generation: cmp.Or(b.Generation, 1), ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Recipients: b.Recipients,
 		MayHavePartialTransactions: b.MayHavePartialTransactions, TransactionChecksum: b.TransactionChecksum,
 	}
-	b.PublishChange(repository.Change{Time: now, Cut: &repository.Cut{Manifest: manifest, Shards: b.shards, IsRecoveryPoint: true}})
+	b.PublishChange(repository.Change{Time: now, Cut: &repository.Cut{Manifest: manifest, Shards: b.shards, IsRecoveryPoint: !b.HasNoRecoveryPoints}})
 	for index := range b.shards {
 		b.shards[index].AfterIndex, b.shards[index].Pieces = b.shards[index].AppliedIndex, nil
 	}
 	return id
+}
+
+// ResetChains makes the next cut start every shard with a base of the changes that follow.
+func (b *Builder) ResetChains() {
+	for index := range b.shards {
+		b.shards[index].AfterIndex = 0
+	}
 }
 
 // PublishChange appends a statement to the sequence.

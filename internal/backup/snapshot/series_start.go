@@ -1,0 +1,37 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
+)
+
+// recordSeriesStart stores the repository.SeriesStart of the series whose first statement is being staged.
+func (c *coordinator) recordSeriesStart(ctx context.Context, store *repository.Repository, action catalog.Stage) error {
+	header := c.getHeader()
+	if header.GetTarget() != action.Target {
+		return fmt.Errorf("the cluster has left series %s", action.Series)
+	}
+	start := repository.SeriesStart{Series: action.Series, Time: action.Change.Time, Scope: header.Lineage.Scope, Predecessors: slices.Clone(header.Lineage.Predecessors)}
+	registers := c.system.Node.Witness.GetStore(c.system.GetTopology()).WithLocation(action.Repository).WithTimeout(catalog.CommitTimeout)
+	for index := range start.Predecessors {
+		predecessor := &start.Predecessors[index]
+		if predecessor.Scope == nil || repository.IsSameScope(predecessor.Scope, start.Scope) || !repository.IsSameLocation(predecessor.Repository, action.Repository) {
+			continue
+		}
+		incarnation, err := registers.WithScopeNumber(*predecessor.Scope).ReadIncarnation(ctx)
+		if err != nil && !errors.Is(err, witness.ErrNotMounted) {
+			return err
+		}
+		predecessor.Incarnation = incarnation.Number
+		if predecessor.HeadNumber, err = store.FindHeadNumber(ctx, predecessor.Series); err != nil {
+			return err
+		}
+	}
+	return store.WriteSeriesStart(ctx, start)
+}

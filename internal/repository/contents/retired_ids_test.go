@@ -1,0 +1,47 @@
+package contents
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// publishID publishes a cut of one shard whose only live bucket has the committed id.
+func publishID(t *testing.T, source *repository.Repository, builder *contentstest.Builder, bucket record.Bucket, id string) *Snapshot {
+	header := record.Header{HasIDs: true, Buckets: record.Buckets{OpenBucket: bucket}}
+	builder.SetRecord(record.AppendKey(nil, 0, record.KindHeader, nil), record.AppendHeader(nil, header))
+	committed := record.Transaction{Outcome: record.OutcomeCommitted, Attempt: record.Attempt{Generation: 1, Term: 2, Sequence: 3}}
+	builder.SetRecord(bucket.AppendKey(nil, base.ComputeSlot([]byte(id)), []byte(id)), record.AppendTransaction(nil, &committed))
+	return mustOpen(t, source, builder.Publish())
+}
+
+func TestFeedListsAnIDInABucketThatARollbackHasReopened(t *testing.T) {
+	source := createRepository(t)
+	builder := contentstest.NewBuilder(t, source, "cluster1", 1)
+	before := publishID(t, source, builder, 9, "lost")
+	builder.ResetChains()
+	for _, rolledBack := range []*contentstest.Builder{builder, contentstest.NewBuilder(t, source, repository.NewForkID("cluster1", 1), 1)} {
+		var output strings.Builder
+		mustSucceed(t, WriteFeedLines(t.Context(), before, publishID(t, source, rolledBack, 3, "new"), ChangeOptions{RequiresAllIDs: true}, &output))
+		if !strings.HasPrefix(output.String(), `{"type":"transaction","id":"new"}`) {
+			t.Errorf("feed = %s, expected the id new", output.String())
+		}
+	}
+}
+
+func TestFeedRefusesCutsBetweenWhichIDsMayHaveBeenRetired(t *testing.T) {
+	source := createRepository(t)
+	builder := contentstest.NewBuilder(t, source, "cluster1", 1)
+	first, second, third := publishID(t, source, builder, 3, "a"), publishID(t, source, builder, 3, "b"), publishID(t, source, builder, 4, "c")
+	var output strings.Builder
+	if err := WriteFeedLines(t.Context(), first, third, ChangeOptions{RequiresAllIDs: true}, &output); !errors.Is(err, ErrIDsExpired) || output.Len() > 0 {
+		t.Errorf("feed = %q with error %v, expected no line and ErrIDsExpired", output.String(), err)
+	}
+	mustSucceed(t, WriteFeedLines(t.Context(), first, second, ChangeOptions{RequiresAllIDs: true}, &output))
+	mustSucceed(t, WriteFeedLines(t.Context(), first, third, ChangeOptions{}, &output))
+}

@@ -1,0 +1,210 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// selectSuccessor returns the series that is known to continue the current one. Without one, it fails if the repository
+// has later cuts that can be those of the feed's cluster.
+func (c *cutFinder) selectSuccessor(ctx context.Context) (*series, error) {
+	children := c.listSeries(func(s *series) bool { return s.hasCuts() && c.isChild(s) })
+	own := slices.DeleteFunc(slices.Clone(children), func(s *series) bool { return !c.hasSameWriter(s) })
+	if len(own) > 0 {
+		return c.selectOnly(own)
+	}
+	later, err := c.listLaterSeries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkOwnSeries(later); err != nil {
+		return nil, err
+	}
+	if hasMoved, err := c.checkLocations(ctx); hasMoved || err != nil {
+		return nil, err
+	}
+	var heirs []*series
+	for _, child := range children {
+		if hasReplaced, err := c.writers.hasReplaced(ctx, child, child.findPredecessor(c.current.Series)); err != nil {
+			return nil, err
+		} else if hasReplaced {
+			heirs = append(heirs, child)
+		}
+	}
+	if len(heirs) > 0 {
+		return c.selectOnly(heirs)
+	}
+	return nil, c.checkOtherWriters(ctx, later)
+}
+
+func (c *cutFinder) isChild(s *series) bool {
+	parent := c.graph.findParent(s, c.current.Series)
+	return parent != nil && parent.Series == c.current.Series
+}
+
+// hasSameWriter reports whether the cluster that wrote the current series has itself started child.
+func (c *cutFinder) hasSameWriter(child *series) bool {
+	return repository.IsSameScope(child.Scope, child.findPredecessor(c.current.Series).Scope)
+}
+
+func (c *cutFinder) selectOnly(successors []*series) (*series, error) {
+	if len(successors) > 1 {
+		return nil, fmt.Errorf("%w: series %s each follow series %s; choose one with --source-cluster", repository.ErrAmbiguous, joinIDs(successors), c.current.Series)
+	}
+	return successors[0], nil
+}
+
+// listLaterSeries returns the series that may have the cluster's data of a time after the position: its own, those of
+// its copies, and those of the clusters that have restored one of its cuts.
+func (c *cutFinder) listLaterSeries(ctx context.Context) (later []*series, err error) {
+	isAncestor, scope := c.graph.listAncestors(c.current), c.graph.findScope(c.current)
+	for _, s := range c.listSeries(func(*series) bool { return true }) {
+		isLater := s.getLastTime().After(c.position.CutTime)
+		switch hasSameScope := repository.IsSameScope(s.Scope, scope); {
+		case s.getClusterID() != c.current.getClusterID():
+			if isLater {
+				isLater, err = c.hasRestoredOwnCut(ctx, s)
+			}
+		case isAncestor[s.Series]:
+			isLater = isLater && s.Head.Manifest != nil && !repository.IsSameScope(c.graph.findScope(s), scope)
+		case c.isChild(s):
+			// The record proves the order, whatever the clocks say, unless the current series has continued since.
+			isLater = s.hasCuts() && (isLater || s.findPredecessor(c.current.Series).HeadNumber >= c.current.Head.Number)
+		default:
+			isLater = isLater && (s.hasCuts() || hasSameScope)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isLater {
+			later = append(later, s)
+		}
+	}
+	return later, nil
+}
+
+// hasRestoredOwnCut reports whether the cluster of s has restored a cut of the feed's cluster, in any of its series.
+func (c *cutFinder) hasRestoredOwnCut(ctx context.Context, s *series) (bool, error) {
+	for _, related := range c.listSeries(func(other *series) bool { return other.getClusterID() == s.getClusterID() }) {
+		restores, err := related.listForeignRestores(ctx)
+		if err != nil || slices.ContainsFunc(restores, func(restore repository.Event) bool { return getRestoredCut(restore).IsOfCluster(c.current.Series) }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// isDeclined reports whether the user has chosen the current series over s, after whose start it has continued.
+func (c *cutFinder) isDeclined(s *series) bool {
+	return c.Series == c.current.Series && s.Time.Before(c.position.CutTime)
+}
+
+// checkOwnSeries fails if the writer of the current series may have written one of later, so that its claims prove nothing.
+func (c *cutFinder) checkOwnSeries(later []*series) error {
+	var unknown []*series
+	for _, s := range later {
+		parent := c.graph.findParent(s, c.current.Series)
+		switch {
+		case s.getClusterID() != c.current.getClusterID() || c.isDeclined(s):
+		case s.hasUnknownOrigin() || parent != nil && parent.Scope == nil:
+			unknown = append(unknown, s)
+		case parent == nil || !repository.IsSameScope(s.Scope, c.graph.findScope(c.current)):
+		case c.graph.findSeries(parent.Series) == nil:
+			return newMissingSeriesError(s, parent)
+		default:
+			return fmt.Errorf("%w: the cluster has continued series %s, and not %s, in series %s; enter that with --source-cluster %[4]s",
+				repository.ErrAmbiguous, parent.Series, c.current.Series, s.Series)
+		}
+	}
+	if len(unknown) > 0 {
+		return newUnknownOriginError(c.current, unknown)
+	}
+	return nil
+}
+
+func newUnknownOriginError(current *series, candidates []*series) error {
+	return fmt.Errorf("%w: no record says whether the cluster of series %s or a copy of it has written series %s; choose the next one, or %[2]s to stay, with --source-cluster",
+		repository.ErrAmbiguous, current.Series, joinIDs(candidates))
+}
+
+// checkOtherWriters fails if other clusters have written later, unless the writer of the current series still runs.
+func (c *cutFinder) checkOtherWriters(ctx context.Context, later []*series) error {
+	scope := c.graph.findScope(c.current)
+	if len(later) == 0 {
+		if c.Follows && c.writers.isLongStopped(ctx, c.current, scope) {
+			c.warnOnce("the cluster of series %s has stopped or cannot write to the repository; if a new cluster replaces it in another repository, "+
+				"give that as --repository, this one as --from-repository, and its id as --source-cluster", c.current.Series)
+		}
+		return nil
+	}
+	if index := slices.IndexFunc(later, func(s *series) bool { return c.isLeft[s.Series] }); index >= 0 {
+		return fmt.Errorf("%w: series %s has continued since the feed left it; stay in series %s with --source-cluster, or %s",
+			repository.ErrAmbiguous, later[index].Series, c.current.Series, SkipAdvice)
+	}
+	if undecided := slices.DeleteFunc(slices.Clone(later), c.isDeclined); len(undecided) > 0 {
+		if isRunning, err := c.writers.isRunning(ctx, c.current, scope); err != nil {
+			return err
+		} else if !isRunning {
+			return fmt.Errorf("%w: the cluster of series %s has stopped, and a copy of it or a cluster that has restored it has written later, in series %s; "+
+				"if that replaces it, choose it with --source-cluster, and otherwise resume once the cluster runs", repository.ErrAmbiguous, c.current.Series, joinIDs(undecided))
+		}
+	}
+	for _, s := range later {
+		c.warnOnce("a copy of the cluster writes series %s; the feed stays in series %s", s.Series, c.current.Series)
+	}
+	return nil
+}
+
+// checkLocations is checkLocation for the last series that the writer of the current one has started in the feed's repositories.
+func (c *cutFinder) checkLocations(ctx context.Context) (hasMoved bool, err error) {
+	last := c.current
+	for _, child := range c.listSeries(func(s *series) bool { return c.isChild(s) && c.hasSameWriter(s) }) {
+		if last == c.current || child.findPredecessor(last.Series) != nil {
+			last = child
+		}
+	}
+	return c.checkLocation(ctx, last)
+}
+
+// checkLocation fails if the writer of s has moved to a repository that the feed does not read. A feed without Follows that
+// has listed cuts only warns, since reading the former repository to its end is a step of the move.
+func (c *cutFinder) checkLocation(ctx context.Context, s *series) (hasMoved bool, err error) {
+	notice, _ := s.getRegisters(&c.writers.client).ReadNotice(ctx, s.Series) // A reader of cuts needs no access to the registers.
+	isKnown := slices.ContainsFunc(c.stores, func(store *store) bool { return repository.IsSameLocation(notice.Repository, store.location) })
+	// The notice of a write pause also names the repository, and only StoredIn tells it from that of a move.
+	isPause := notice.StoredIn == notice.Repository || notice.StoredIn == "" && c.Series == s.Series
+	if notice.Repository == "" || isKnown || isPause || notice.TopologyVersion == c.aliasVersion {
+		return false, nil
+	}
+	message := fmt.Sprintf("the cluster now writes to the repository %.200q; give that as --repository, and this one as --from-repository", notice.Repository)
+	if notice.StoredIn == "" {
+		message += fmt.Sprintf(", or --source-cluster %s if both are the same", s.Series)
+	}
+	if !c.Follows && c.position.ID != c.From.ID {
+		c.warnOnce("%s", message)
+		return true, nil
+	}
+	// The new location can be another name of this one. A claim may have been on its way when the cluster moved.
+	for range 2 {
+		if isQuiet, err := c.writers.observeScope(ctx, s, c.graph.findScope(s)); err != nil {
+			return false, err
+		} else if isQuiet {
+			return true, errors.New(message)
+		}
+	}
+	c.aliasVersion = notice.TopologyVersion
+	return false, nil
+}
+
+func joinIDs(list []*series) string {
+	var ids []string
+	for _, s := range list {
+		ids = append(ids, s.Series)
+	}
+	return strings.Join(ids, ", ")
+}

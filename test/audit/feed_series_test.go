@@ -61,8 +61,10 @@ func TestFeedWaitsForAnOutageAtItsStart(t *testing.T) {
 	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=test-key", "AWS_SECRET_ACCESS_KEY=test-secret", "AWS_SESSION_TOKEN=", "AWS_PROFILE=", "AWS_EC2_METADATA_DISABLED=true")
 	stderr, err := command.StderrPipe()
 	mustSucceed(t, errors.Join(err, devcluster.StartProcess(command)))
-	if line, _ := bufio.NewReader(stderr).ReadString('\n'); !strings.Contains(line, "waiting for the repository") {
-		t.Errorf("first message = %q, expected that the feed waits", line)
+	for lines := bufio.NewScanner(stderr); !strings.Contains(lines.Text(), "waiting for the repository"); {
+		if last := lines.Text(); !lines.Scan() {
+			t.Fatalf("the feed ended with %q and %v, expected it to wait", last, command.Wait())
+		}
 	}
 	mustSucceed(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
 }

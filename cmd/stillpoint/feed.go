@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"regexp"
@@ -80,7 +79,7 @@ and where it cannot tell which series continues its own: choose that one with --
 			return (&repositoryFlags{location: f.fromLocation, keyFiles: f.repository.keyFiles}).withRepository(command, run)
 		})
 		switch isEndless := f.follows && f.to == ""; {
-		case isEndless && command.Context().Err() != nil && errors.Is(err, context.Canceled):
+		case isEndless && command.Context().Err() != nil: // An interrupt. The error can be that of the last try of a read.
 			return nil
 		case errors.Is(err, repository.ErrPositionExpired) || errors.Is(err, repository.ErrPartial):
 			return fmt.Errorf("%w; %s", err, feed.SkipAdvice)

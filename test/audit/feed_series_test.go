@@ -54,7 +54,9 @@ func TestFeedFollowsARollbackAndAsksAfterALostSite(t *testing.T) {
 
 func TestFeedWaitsForAnOutageAtItsStart(t *testing.T) {
 	t.Parallel()
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusServiceUnavailable) }))
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}))
 	defer server.Close()
 	location := "s3://bucket/prefix?region=us-east-1&use_path_style=true&endpoint=" + server.URL
 	command := exec.CommandContext(clustertest.NewContext(t), clustertest.BuildBinary(t), "feed", "--repository", location, "--from", "cluster1-000001", "--follow")

@@ -19,6 +19,7 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 	t.Parallel()
 	keys, otherKeys := generateKeys(t), generateKeys(t)
 	cluster := clustertest.Start(t, devcluster.Options{ServerArguments: passToAllServers("--signing-key-file", keys("signing.key"))})
+	cluster.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0") // A point would take over the packs of the last snapshot.
 	var ids []string
 	for round := range 4 {
 		if round == 2 {

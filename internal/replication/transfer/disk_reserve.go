@@ -42,6 +42,20 @@ func (s *Service) mayUseReserve(group base.GroupID) bool {
 	return s.Engine.EstimateGroupBytes(group) > 0 && (!isDelayed || time.Now().After(retryTime.(time.Time)))
 }
 
+// fitEstimate returns size, or that of a complete state without its retained changes if the disk cannot hold both. Those
+// only save backup a full copy, so they give way to the replica like any change log.
+func (s *Service) fitEstimate(ctx context.Context, request Request, size estimate) (fitted estimate, omitsChanges bool) {
+	space := s.Engine.GetDiskSpace()
+	if size.Selection.AfterIndex != 0 || space.TotalBytes == 0 || size.ByteCount <= space.GetUsableBytes(storage.UseLiveData)+space.CheckpointBytes {
+		return size, false
+	}
+	stateBytes, err := stateBytesMethod.Call(ctx, s.Transport, request.From, request.Group)
+	if err != nil || stateBytes >= size.ByteCount {
+		return size, false
+	}
+	return estimate{size.Selection, stateBytes}, true
+}
+
 // admitState waits for disk space for the state that request began to ask for at startTime. The caller calls
 // release once it has installed or discarded the state.
 func (s *Service) admitState(ctx context.Context, request Request, size estimate, startTime time.Time) (guard *spaceGuard, release func(), err error) {
@@ -85,6 +99,8 @@ type spaceGuard struct {
 	service   *Service
 	request   Request
 	isPartial bool
+	// omitsChanges is the result of fitEstimate.
+	omitsChanges bool
 	// shortage is nil unless the state is staged in the reserve, where it may take limitBytes, and at most
 	// growthLimitBytes if it frees no space.
 	shortage                     error

@@ -117,6 +117,21 @@ func TestStatesForAQuorumTakeMostOfLittleFreeSpace(t *testing.T) {
 	}
 }
 
+// The state has 1,000,000 bytes, and so have its retained changes. 1,500,000 are free beyond the reserve.
+func TestStateIsReceivedWithoutChangesThatDoNotFit(t *testing.T) {
+	services := startServices(t, 2_500_000)
+	services[0].Engine.SetChangeFloor(testGroup, 0)
+	changeKeys(t, services[0], 1, 0, 10)
+	requireNoError(t, services[0].Engine.Flush())
+	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[0].Engine.EstimateGroupBytes(testGroup) > 0 })
+	request := Request{Group: testGroup, From: 1, CanUse: func(storage.Applied) bool { return true }}
+	requireNoError(t, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }))
+	received := services[1].FindGroup(testGroup)
+	if _, err := received.EstimateChangeBytes(0); err == nil || received.GetApplied().Index != 1 {
+		t.Errorf("applied = %+v and error = %v, expected index 1 without retained changes", received.GetApplied(), err)
+	}
+}
+
 func TestThirdTransferOfAChainIsNotPaced(t *testing.T) {
 	tracker := chainTracker{chains: map[chainKey]chain{}}
 	for _, test := range []struct {

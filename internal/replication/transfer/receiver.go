@@ -58,6 +58,7 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	if err != nil {
 		return err
 	}
+	size, omitsChanges := s.fitEstimate(callContext, request, size)
 	if request.IsNeededForQuorum {
 		s.backlog.addState(request.Group, size.ByteCount)
 	} else {
@@ -73,6 +74,7 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 		return err
 	}
 	defer releaseSpace()
+	guard.omitsChanges = omitsChanges
 	connection, err := s.Transport.OpenStream(ctx, request.From, stateMethod)
 	if err != nil {
 		return err
@@ -122,7 +124,9 @@ func (s *Service) stageState(ctx context.Context, stream *Stream, selected selec
 	}
 	defer state.Loader.Discard()
 	err = stream.ReceiveRecords(ctx, guard.guardRecords(state.Loader, state.Loader.AddRecord))
-	if err == nil && !state.IsPartial {
+	if err == nil && guard.omitsChanges {
+		err = stream.ReceiveRecords(ctx, func(base.Record) error { return nil })
+	} else if err == nil && !state.IsPartial {
 		err = stream.ReceiveRecords(ctx, guard.guardRecords(state.Loader, state.Loader.NewChangePart(description.changeFloor).AddRecord))
 	}
 	if err == nil {

@@ -23,6 +23,9 @@ const stateMethod = "transfer.state"
 
 var estimateMethod = transport.Method[selection, estimate]{Name: "transfer.estimate"}
 
+// stateBytesMethod returns the stored size of a group without its changes. A peer of release 0.3.0 lacks it.
+var stateBytesMethod = transport.Method[base.GroupID, int64]{Name: "transfer.state_bytes"}
+
 // selection names the changes of Group after AfterIndex, or its complete state if AfterIndex is 0.
 type selection struct {
 	Group      base.GroupID
@@ -71,6 +74,9 @@ func NewService(config Config, run func(peer base.NodeID, serve func(context.Con
 	s.reserveUsers, s.chains.chains = semaphore.NewWeighted(1), map[chainKey]chain{}
 	estimateMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, request selection) (estimate, error) {
 		return s.estimateState(request)
+	})
+	stateBytesMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, group base.GroupID) (int64, error) {
+		return s.Engine.EstimateGroupBytes(group), nil
 	})
 	config.Transport.HandleStream(stateMethod, func(_ context.Context, from base.NodeID, connection net.Conn) {
 		run(from, func(ctx context.Context) error {

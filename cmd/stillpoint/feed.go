@@ -85,7 +85,7 @@ and where it cannot tell which series continues its own: choose that one with --
 			return fmt.Errorf("%w; %s", err, feed.SkipAdvice)
 		case errors.Is(err, contents.ErrIDsExpired):
 			return fmt.Errorf("%w; give --allow-missing-ids to continue with the keys and the remaining ids", err)
-		case repository.IsDamage(err):
+		case repository.IsDamage(err) && !errors.Is(err, repository.ErrNoCandidate):
 			return fmt.Errorf("%w; resume once the object is repaired, or %s", err, feed.SkipAdvice)
 		}
 		return err

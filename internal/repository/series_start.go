@@ -2,9 +2,11 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -99,9 +101,9 @@ func (x *SeriesIndex) ListSeries(ctx context.Context) ([]*SeriesSummary, error) 
 func (x *SeriesIndex) updateSummary(ctx context.Context, summary *SeriesSummary) (err error) {
 	r := x.repository
 	summary.Head, err = r.ReadHead(ctx, summary.Series)
-	summary.IsHeadDamaged = IsDamage(err)
+	summary.IsHeadDamaged = isUnusable(err)
 	if !summary.IsHeadDamaged && (err != nil || summary.Head.Number == 0) || !summary.Time.IsZero() {
-		return ignoreDamage(err)
+		return ignoreUnusable(err)
 	}
 	start, err := confirmNotFound(ctx, r.objectStore, func() (start SeriesStart, err error) {
 		_, err = r.readEnvelope(ctx, seriesStartKind, summary.Series, summary.getObjectName(), &start)
@@ -110,18 +112,23 @@ func (x *SeriesIndex) updateSummary(ctx context.Context, summary *SeriesSummary)
 	if err == nil {
 		summary.SeriesStart = start
 	}
-	if !IsDamage(err) {
+	if !isUnusable(err) {
 		return err
 	}
 	first, _, err := r.readHistoryRecord(ctx, summary.Series, 1)
 	if len(first.Events) > 0 {
 		summary.Time = first.Events[len(first.Events)-1].Time // Earlier events can be inherited from the previous series.
 	}
-	return ignoreDamage(err)
+	return ignoreUnusable(err)
 }
 
-func ignoreDamage(err error) error {
-	if IsDamage(err) {
+// isUnusable reports whether err is lasting and concerns one series, which may be of a cluster that does not matter to the reader.
+func isUnusable(err error) bool {
+	return IsDamage(err) || errors.Is(err, ErrAccessDenied) || errors.Is(err, base.ErrUnknownVersion)
+}
+
+func ignoreUnusable(err error) error {
+	if isUnusable(err) {
 		return nil
 	}
 	return err

@@ -174,7 +174,10 @@ func (c *cutFinder) checkLocations(ctx context.Context) (hasMoved bool, err erro
 // checkLocation fails if the writer of s has moved to a repository that the feed does not read. A feed without Follows that
 // has listed cuts only warns, since reading the former repository to its end is a step of the move.
 func (c *cutFinder) checkLocation(ctx context.Context, s *series) (hasMoved bool, err error) {
-	notice, _ := s.getRegisters(&c.writers.client).ReadNotice(ctx, s.Series) // A reader of cuts needs no access to the registers.
+	notice, err := s.getRegisters(&c.writers.client).ReadNotice(ctx, s.Series)
+	if errors.Is(err, context.DeadlineExceeded) { // Other errors pass, because a reader of cuts needs no access to the registers.
+		return false, wrapObservationError(ctx, err)
+	}
 	isKnown := slices.ContainsFunc(c.stores, func(store *store) bool { return repository.IsSameLocation(notice.Repository, store.location) })
 	// The notice of a write pause also names the repository, and only StoredIn tells it from that of a move.
 	isPause := notice.StoredIn == notice.Repository || notice.StoredIn == "" && c.Series == s.Series

@@ -2,7 +2,10 @@ package feed
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -190,5 +193,16 @@ func TestFeedAsksAboutTheClusterThatHasRestoredItsCut(t *testing.T) {
 		r.expectValues(Options{From: from, To: &to}, "b!c", nil)
 		r.expectValues(Options{From: to, Series: newID}, "", nil)
 		r.expectRefusal(Options{From: from, Series: unrelatedID}, "", "restored no cut")
+	})
+}
+
+func TestFeedIgnoresAnUnrelatedClusterOfALaterRelease(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		from := r.publishValue(r.startRecordedSeries(clusterID, 0), "a")
+		r.startRecordedSeries("unrelated123", 0)
+		statement := []byte("stillpoint statement 3\n{}\n\n")
+		path := filepath.Join(r.location, "sequence", "unrelated123", "999999999", "997")
+		r.must(os.WriteFile(path, fmt.Appendf(statement, "%x\n", sha256.Sum256(statement)), 0o600))
+		r.expectValues(Options{From: from}, "", nil)
 	})
 }

@@ -13,8 +13,8 @@ import (
 // stopWarningDelay is how long a cluster must claim no incarnation before a waiting feed says so.
 const stopWarningDelay = time.Minute
 
-// errNoAnswer means that a read of an incarnation has timed out, as in an outage.
-var errNoAnswer = errors.New("the incarnation was not read in time")
+// errNoAnswer means that a read of a register has timed out, as in an outage.
+var errNoAnswer = errors.New("a register in witness/ was not read in time")
 
 // writerObserver tells from the incarnations whether the writer of a series runs.
 type writerObserver struct {

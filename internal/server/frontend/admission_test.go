@@ -292,3 +292,31 @@ func TestOnlyAConnectionThatKeepsScanningIsPaced(t *testing.T) {
 		}
 	})
 }
+
+func TestManyFullPipelinesOfPlainWritesHaveTheirBacklogRefused(t *testing.T) {
+	const depth, count = 8, 2000
+	runSimulated(t, Limits{MaxPipelineDepth: depth}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		for _, prefix := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+			commands := make([]string, count)
+			for index := range commands {
+				commands[index] = fmt.Sprintf("SET %s%d 1", prefix, index)
+			}
+			f.connect().send(commands...)
+		}
+		for range count / depth {
+			time.Sleep(20 * time.Millisecond)
+			f.store.update(func() {
+				for _, held := range f.store.held {
+					held.apply()
+				}
+				f.store.held = nil
+			})
+		}
+		f.store.release()
+		synctest.Wait()
+		if appliedCount := len(f.store.values); appliedCount > 8*count/2 {
+			t.Errorf("applied count = %d after a backlog of 5 s, expected at most %d", appliedCount, 8*count/2)
+		}
+	})
+}

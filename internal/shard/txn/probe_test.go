@@ -178,7 +178,7 @@ func probeSlowHome(home, reader *testNode, delay time.Duration) (duration time.D
 func TestProbeWaitsForAHomeThatKeepsAnsweringLate(t *testing.T) {
 	c := newTestCluster(t, 0, 3)
 	home, reader := c.nodes[0], c.nodes[1]
-	probeSlowHome(home, reader, 120*time.Millisecond) // Until its answer, this home looks frozen.
+	_, _ = probeSlowHome(home, reader, 120*time.Millisecond) // Until its answer, this home looks frozen.
 	for round := range 5 {
 		if _, err := probeSlowHome(home, reader, 120*time.Millisecond); err != nil {
 			t.Errorf("round %d: probe error = %v, expected none", round, err)

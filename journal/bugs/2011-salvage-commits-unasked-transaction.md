@@ -13,4 +13,4 @@ in place of the intent. The format is unchanged, so every reader agrees.
 
 **Cost.** Up to 5 s of `LOADING`, for a participant that does not answer.
 
-**Test.** `TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted`.
+**Test.** `TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted`, and the expected failure `TestKnownIssueSalvageCopyCannotCheckAnIntentWithoutAWriteSet`.

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -229,11 +230,18 @@ func (b *backupSeries) readRestoredGeneration(ctx context.Context) (generation b
 }
 
 // adoptStatements lets the catalog continue its series, unless a copy of the cluster may have written the statements that it lacks.
-func (s *Service) adoptStatements(ctx context.Context, current *topology.Topology, series *backupSeries) error {
+func (s *Service) adoptStatements(ctx context.Context, coordinator *cluster.Coordinator, series *backupSeries) error {
 	header, err := s.Snapshots.GetCatalogHeader(ctx)
-	isOwn := series.id == header.Series && series.ambiguity == nil && !series.hasConcurrentSeries && s.Member.Witness.IsOwner(current)
-	if err != nil || !isOwn || series.head.Number <= header.Head.Number {
+	if err != nil || series.id != header.Series || series.ambiguity != nil || series.hasConcurrentSeries || series.head.Number <= header.Head.Number {
 		return err
+	}
+	if !s.Member.Witness.IsOwner(coordinator.GetTopology()) {
+		if err := coordinator.RequireIncarnation(ctx); err != nil {
+			return err
+		}
+	}
+	if witness.GetScope(coordinator.GetTopology()).LossCount > header.LossCount {
+		return nil // Another cluster holds the series.
 	}
 	history, err := series.source.ReadHistory(ctx, series.id)
 	if err != nil {

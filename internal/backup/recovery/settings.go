@@ -71,7 +71,7 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 		err = s.Snapshots.AdoptSettings(ctx, recorded)
 	}
 	if err == nil && isWhole && coordinator.MayLackSettings() {
-		err = s.adoptStatements(ctx, coordinator.GetTopology(), series)
+		err = s.adoptStatements(ctx, coordinator, series)
 	}
 	if err != nil {
 		return err

@@ -161,23 +161,28 @@ func TestRefusingShardAnswersNoRequestThatAnotherNodeHasAdmitted(t *testing.T) {
 	}
 }
 
+// retireIDsOfFirstShard ends the retention of all its ids.
+func (c *testCluster) retireIDsOfFirstShard() {
+	header, err := record.ReadHeader(c.nodes[0].records, 0)
+	c.mustSucceed(err)
+	closing := kv.Advance{EndMillis: header.Retention.NextMillis, NextIntervalMillis: time.Hour.Milliseconds(), NextBucket: header.OpenBucket + 1}
+	for _, command := range [][]byte{closing.Encode(), kv.Retirement{ClosedByMillis: closing.EndMillis}.Encode()} {
+		c.nodes[0].applyCommand(multiraft.Command{Data: command, Index: uint64(len(c.nodes[0].log) + 1), Term: c.nodes[0].term})
+	}
+}
+
 // Shard 1 is loaded from a cut that has all its writes, but no longer the id, whose retention has ended.
 func TestRedoDoesNotCountARetiredIDAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newRedoCluster(t, 0)
 		c.mustCommit("{b}1 SET {c} 1")
 		c.runFor(3 * time.Second)
-		header, err := record.ReadHeader(c.nodes[0].records, 0)
-		c.mustSucceed(err)
-		closing := kv.Advance{EndMillis: header.Retention.NextMillis, NextIntervalMillis: time.Hour.Milliseconds(), NextBucket: header.OpenBucket + 1}
-		for _, command := range [][]byte{closing.Encode(), kv.Retirement{ClosedByMillis: closing.EndMillis}.Encode()} {
-			c.nodes[0].applyCommand(multiraft.Command{Data: command, Index: uint64(len(c.nodes[0].log) + 1), Term: c.nodes[0].term})
-		}
+		c.retireIDsOfFirstShard()
 		cutIndex := len(c.nodes[0].log)
 		c.mustCommit("{b}2 SET {c}2 2") // The home loses this id, which must be recorded again.
 		c.runFor(3 * time.Second)
 		report := c.reformShard(1, cutIndex)
-		header, err = record.ReadHeader(c.nodes[0].records, 0)
+		header, err := record.ReadHeader(c.nodes[0].records, 0)
 		c.mustSucceed(err)
 		maps.DeleteFunc(c.nodes[0].records, func(key string, _ []byte) bool { return header.IsOmitted([]byte(key)) })
 		c.mustSucceed(c.runRedo(&report, math.MaxInt))

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
 // Shard 1 is the home of the id, and has no part. Its last recovery starts from a cut with the first commit.
@@ -29,7 +28,7 @@ func TestChecksumIsZeroAfterTheRedoOfAnIDWithTwoCommits(t *testing.T) {
 					expectedCredit = "30"
 				} else {
 					c.recoverShard(1, len(cutLog))
-					c.runFor(2 * txn.DefaultRetention)
+					c.retireIDsOfFirstShard()
 				}
 				c.mustCommit(transfer)
 				c.runFor(3 * time.Second)

@@ -30,7 +30,8 @@ func (s *Settings) selectRecorded() RecordedSettings {
 func (s *Settings) stampChanges(previous *Settings, now time.Time) (hasChanged bool) {
 	stampIf := func(isDifferent bool, changeTime *time.Time) {
 		if isDifferent {
-			*changeTime, hasChanged = now.UTC(), true
+			// AdoptNewer orders the changes by their times, so those increase even if the clock was set back.
+			*changeTime, hasChanged = slices.MaxFunc([]time.Time{now, changeTime.Add(1)}, time.Time.Compare).UTC(), true
 		}
 	}
 	stampIf(s.Policy != previous.Policy, &s.ChangeTimes.Policy)

@@ -25,7 +25,14 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 	newFormatter := func(format string, values ...any) func() string {
 		return func() string { return fmt.Sprintf(format, values...) }
 	}
-	formatKeyspaceSection := server.formatKeyspaceSection
+	isRequested := func(name string) bool {
+		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return bytes.EqualFold(argument, []byte(name)) })
+	}
+	estimateTimeout := keyEstimateTimeout
+	if isRequested("Keyspace") {
+		estimateTimeout = namedKeyEstimateTimeout
+	}
+	formatKeyspaceSection := func() string { return server.formatKeyspaceSection(estimateTimeout) }
 	if c.user.GetPermissions().KeyPrefixes != nil {
 		formatKeyspaceSection = newFormatter("") // The estimate covers the keys of all users.
 	}
@@ -45,9 +52,6 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 		{"Commandstats", formatCommandSection},
 		{"Cluster", newFormatter("cluster_enabled:1\n")},
 		{"Keyspace", formatKeyspaceSection},
-	}
-	isRequested := func(name string) bool {
-		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return bytes.EqualFold(argument, []byte(name)) })
 	}
 	includesAll, includesDefault := isRequested("all") || isRequested("everything"), len(arguments) == 1 || isRequested("default")
 	var texts []string

@@ -23,25 +23,37 @@ const (
 	keyEstimateReuseFactor = 50
 	// keyEstimateTimeout is short, because some clients send INFO on each new connection.
 	keyEstimateTimeout = 50 * time.Millisecond
+	// namedKeyEstimateTimeout replaces it for an INFO that names the section.
+	namedKeyEstimateTimeout = 2 * time.Second
+	// maxOverdueEstimateAge is how long after its refresh was due an estimate is preferred to a partial one.
+	maxOverdueEstimateAge = time.Minute
 )
 
 // InfoSource is what INFO needs to know about the rest of the node.
 type InfoSource struct {
 	MemoryBytes int64
 	// EstimateKeys is kv.Service.EstimateKeys. It is called only after Attach.
-	EstimateKeys func(ctx context.Context, generation base.Generation, sampleBytes int64) (kv.KeyEstimate, error)
+	EstimateKeys func(ctx context.Context, generation base.Generation, sampleBytes int64, reportPartial func(kv.KeyEstimate)) (kv.KeyEstimate, error)
 }
 
-// keyEstimateCache has the result of the last estimate that has succeeded.
+// keyEstimateCache has the result of the last estimate that has succeeded, or a partial one if that is outdated.
 type keyEstimateCache struct {
-	mutex       sync.Mutex
-	estimate    kv.KeyEstimate
-	isRunning   bool
-	refreshTime time.Time
+	mutex    sync.Mutex
+	estimate kv.KeyEstimate
+	// done is closed at the end of the running estimate, and is nil if none runs.
+	done chan struct{}
+	// Partial results replace estimate from expiryTime on.
+	refreshTime, expiryTime time.Time
 }
 
-func (s *Server) formatKeyspaceSection() string {
-	s.refreshKeyEstimate()
+// formatKeyspaceSection waits for a running estimate until timeout.
+func (s *Server) formatKeyspaceSection(timeout time.Duration) string {
+	if done := s.refreshKeyEstimate(); done != nil {
+		select {
+		case <-done:
+		case <-time.After(timeout):
+		}
+	}
 	s.keyEstimate.mutex.Lock()
 	defer s.keyEstimate.mutex.Unlock()
 	estimate := s.keyEstimate.estimate
@@ -51,32 +63,41 @@ func (s *Server) formatKeyspaceSection() string {
 	return fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=%d\n", estimate.KeyCount, estimate.ExpiringKeyCount, estimate.MeanTTLMillis)
 }
 
-// refreshKeyEstimate starts an estimate if one is due, and waits for it until keyEstimateTimeout.
-func (s *Server) refreshKeyEstimate() {
+// refreshKeyEstimate starts an estimate if one is due, and returns keyEstimateCache.done.
+func (s *Server) refreshKeyEstimate() <-chan struct{} {
 	current, err := s.router.getTopology()
 	if err != nil || s.Info.EstimateKeys == nil {
-		return
+		return nil
 	}
 	cache, startTime := &s.keyEstimate, time.Now()
 	cache.mutex.Lock()
-	isDue := !cache.isRunning && !startTime.Before(cache.refreshTime)
-	cache.isRunning = cache.isRunning || isDue
-	cache.mutex.Unlock()
-	if !isDue {
-		return
+	defer cache.mutex.Unlock()
+	if cache.done != nil || startTime.Before(cache.refreshTime) {
+		return cache.done
 	}
-	wait, endWait := context.WithTimeout(s.ctx, keyEstimateTimeout)
+	cache.done = make(chan struct{})
 	s.goroutines.Go(func() {
-		defer endWait()
-		estimate, err := s.Info.EstimateKeys(s.ctx, current.Generation, keySampleBytes)
+		estimate, err := s.Info.EstimateKeys(s.ctx, current.Generation, keySampleBytes, cache.storePartial)
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
-		cache.isRunning, cache.refreshTime = false, startTime.Add(keyEstimateReuseFactor*time.Since(startTime))
+		close(cache.done)
+		cache.done, cache.refreshTime = nil, startTime.Add(keyEstimateReuseFactor*time.Since(startTime))
 		if err == nil { // A replica that leaves during the scan fails it.
-			cache.estimate = estimate
+			cache.estimate, cache.expiryTime = estimate, cache.refreshTime.Add(maxOverdueEstimateAge)
+			if estimate.KeyCount == 0 {
+				cache.expiryTime = startTime // Any key that the next estimate finds disproves it.
+			}
 		}
 	})
-	<-wait.Done()
+	return cache.done
+}
+
+func (c *keyEstimateCache) storePartial(estimate kv.KeyEstimate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !time.Now().Before(c.expiryTime) {
+		c.estimate = estimate
+	}
 }
 
 func (s *Server) formatMemorySection() string {

@@ -27,8 +27,8 @@ func (n *Node) listenForClients() {
 		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
 		Info: frontend.InfoSource{
 			MemoryBytes: n.Config.MemoryBytes,
-			EstimateKeys: func(ctx context.Context, generation base.Generation, sampleBytes int64) (kv.KeyEstimate, error) {
-				return n.Store.EstimateKeys(ctx, generation, sampleBytes)
+			EstimateKeys: func(ctx context.Context, generation base.Generation, sampleBytes int64, reportPartial func(kv.KeyEstimate)) (kv.KeyEstimate, error) {
+				return n.Store.EstimateKeys(ctx, generation, sampleBytes, reportPartial)
 			},
 		},
 	})

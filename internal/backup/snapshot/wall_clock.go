@@ -19,7 +19,11 @@ const (
 
 // timeBounds enclose the correct time if most clocks of the system group are correct. They are far apart if no
 // majority agrees, as when the coordinator has heard only one other voter since its start.
-type timeBounds struct{ earliest, latest time.Time }
+type timeBounds struct {
+	earliest, latest time.Time
+	// isLocalOnly is the result of multiraft.Host.IsTimeLocalOnly.
+	isLocalOnly bool
+}
 
 // wallClock selects the time that dates cuts and drives the schedule.
 type wallClock struct {
@@ -28,6 +32,8 @@ type wallClock struct {
 	recordedTime time.Time
 	// previous is the last selected reading, or zero.
 	previous catalog.Clock
+	// firstMonotonic is the monotonic time of the first reading.
+	firstMonotonic time.Duration
 }
 
 func findRecordedTime(stored *catalog.Catalog) time.Time {
@@ -54,7 +60,14 @@ func (w *wallClock) selectTime(local catalog.Clock, bounds timeBounds) catalog.C
 	if local.Wall.Sub(selected).Abs() > maxClockError {
 		local.Wall = selected
 	}
-	if lead := local.Wall.Sub(bounds.earliest); lead > maxClockError {
+	if w.previous.Wall.IsZero() {
+		w.firstMonotonic = local.Monotonic
+	}
+	provenTime := bounds.earliest
+	if bounds.isLocalOnly && !w.recordedTime.IsZero() {
+		provenTime = w.recordedTime.Add(local.Monotonic - w.firstMonotonic)
+	}
+	if lead := local.Wall.Sub(provenTime); lead > maxClockError {
 		local.MaxWallLead = lead
 	}
 	w.previous = local
@@ -84,5 +97,5 @@ func (c *coordinator) readClock() catalog.Clock {
 		return local
 	}
 	latestMillis := millis + c.config.Host.GetMaxTimeLagMillis(base.SystemGroup)
-	return c.wallClock.selectTime(local, timeBounds{time.UnixMilli(millis).UTC(), time.UnixMilli(latestMillis).UTC()})
+	return c.wallClock.selectTime(local, timeBounds{time.UnixMilli(millis).UTC(), time.UnixMilli(latestMillis).UTC(), c.config.Host.IsTimeLocalOnly(base.SystemGroup)})
 }

@@ -31,11 +31,23 @@ func TestWallClockSelectsTheCorrectTime(t *testing.T) {
 			clock := wallClock{recordedTime: findRecordedTime(&stored)}
 			for _, elapsed := range []time.Duration{0, time.Second, time.Hour, 3 * year} {
 				now := startTime.Add(elapsed)
-				actual := clock.selectTime(catalog.Clock{Monotonic: elapsed, Wall: now.Add(test.local)}, timeBounds{now.Add(test.earliest), now.Add(test.latest)})
+				actual := clock.selectTime(catalog.Clock{Monotonic: elapsed, Wall: now.Add(test.local)}, timeBounds{earliest: now.Add(test.earliest), latest: now.Add(test.latest)})
 				if !actual.Wall.Equal(now) || actual.MaxWallLead != -test.earliest {
 					t.Fatalf("after %v, Wall is off by %v with MaxWallLead = %v, expected 0 and %v", elapsed, actual.Wall.Sub(now), actual.MaxWallLead, -test.earliest)
 				}
 			}
 		})
+	}
+}
+
+func TestSoleClockProvesOnlyTheMonotonicTimeSinceTheLastCut(t *testing.T) {
+	const lead = 72 * time.Hour
+	clock := wallClock{recordedTime: time.Unix(2e9, 0)}
+	for _, elapsed := range []time.Duration{0, time.Hour} {
+		now := clock.recordedTime.Add(lead + elapsed)
+		actual := clock.selectTime(catalog.Clock{Monotonic: time.Minute + elapsed, Wall: now}, timeBounds{now, now, true})
+		if !actual.Wall.Equal(now) || actual.MaxWallLead != lead {
+			t.Fatalf("after %v, Wall = %v and MaxWallLead = %v, expected %v and %v", elapsed, actual.Wall, actual.MaxWallLead, now, lead)
+		}
 	}
 }

@@ -131,6 +131,8 @@ func isWithin(left, right, tolerance int64) bool { return max(left-right, right-
 type groupClock struct {
 	// offset follows the voters' lower bounds, and upperOffset their upper bounds.
 	offset, upperOffset atomic.Int64
+	// isLocalOnly is set if the group should have other voters, and this process has heard no other clock.
+	isLocalOnly atomic.Bool
 }
 
 func (g *groupClock) read(now time.Duration, wallTime time.Time) (millis int64, isKnown bool) {
@@ -174,7 +176,9 @@ func (g *groupClock) update(members *membership, getBounds func(base.ReplicaID) 
 
 // updateClock recomputes the time of the group. The sole voter of a re-formed group takes it from the neighborClock.
 func (r *replica) updateClock() {
-	if len(r.membership.voters) != 1 || r.target.IsUnreplicated {
+	lacksVoters := len(r.membership.voters) == 1 && !r.target.IsUnreplicated
+	r.clock.isLocalOnly.Store(lacksVoters && !r.core.neighborClock.hasHeardPeer)
+	if !lacksVoters {
 		r.clock.update(&r.membership, r.core.getClockOffset)
 		return
 	}
@@ -268,4 +272,14 @@ func (h *Host) GetMaxTimeLagMillis(group base.GroupID) int64 {
 		return hosted.status.Load().clock.readMaxLag(time.Since(h.startTime), fault.Now())
 	}
 	return 0
+}
+
+// IsTimeLocalOnly reports whether the time of a re-formed group is that of the local clock alone, because this
+// process has heard no other. It takes no lock.
+func (h *Host) IsTimeLocalOnly(group base.GroupID) bool {
+	if hosted := h.replicas.get(group); hosted != nil {
+		clock := hosted.status.Load().clock
+		return clock != nil && clock.isLocalOnly.Load()
+	}
+	return false
 }

@@ -169,6 +169,12 @@ func TestWrongClockOfASoleSurvivorDoesNotMoveAGroupsTime(t *testing.T) {
 		recoverSoleVoter(c, survivor)
 		requireTimeError(c, survivor, 3*time.Second, 0)
 		c.mustWrite(survivor, testGroup, 1)
+		wasLocalOnly := survivor.replicas[testGroup].clock.isLocalOnly.Load()
+		survivor.startCore()
+		c.runFor(3 * time.Second)
+		if isLocalOnly := survivor.replicas[testGroup].clock.isLocalOnly.Load(); wasLocalOnly || !isLocalOnly {
+			t.Fatalf("isLocalOnly = %t before the restart and %t after it, expected false and true", wasLocalOnly, isLocalOnly)
+		}
 	}
 }
 

@@ -15,6 +15,6 @@ for keys and cut times. It expires recovery points by the monotonic time since t
 `TestUnreplicatedGroupFollowsTheClockOfItsVoter`; snapshot `TestSoleClockProvesOnlyTheMonotonicTimeSinceTheLastCut`.
 
 **Limit.** A survivor that has restarted alone cannot tell a fast clock from a long outage, so its keys expire by that clock. If it restarts alone
-once more after it has taken a cut, so do the recovery points.
+once more after it has taken a cut, so do the recovery points. multiraft `TestFastClockOfASurvivorThatRestartedAloneDoesNotMoveAGroupsTime` is the expected failure.
 
 **Cost.** The only remaining node of a cluster follows no step of its clock until it restarts or another node joins.

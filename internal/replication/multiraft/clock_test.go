@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 func delayLinksOfFirstNode(c *scriptedCluster, inboundDelay, outboundDelay time.Duration) {
@@ -197,4 +199,21 @@ func TestUnreplicatedGroupFollowsTheClockOfItsVoter(t *testing.T) {
 	c.runFor(time.Second)
 	voter.SetTarget(testGroup, Target{Version: 2, Voters: voter.replicas[testGroup].membership.voters, IsUnreplicated: true})
 	requireTimeError(c, voter, time.Second, time.Hour)
+}
+
+// The survivor has no second clock, so it cannot tell its error from an outage of that length.
+func TestFastClockOfASurvivorThatRestartedAloneDoesNotMoveAGroupsTime(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	survivor := c.nodes[2]
+	c.nodes[0].isDead, c.nodes[1].isDead, survivor.clockError = true, true, 24*time.Hour
+	survivor.startCore()
+	c.runFor(3 * time.Second)
+	recoverSoleVoter(c, survivor)
+	c.runFor(3 * time.Second)
+	var violation error
+	millis, _ := survivor.GetTimeMillis(testGroup)
+	if lead := time.UnixMilli(millis).Sub(c.nodes[3].GetWallTime()).Round(time.Second); lead > 0 {
+		violation = fmt.Errorf("the time of the group is ahead by %v", lead)
+	}
+	testkit.ExpectFailure(t, violation, "ahead by 24h0m0s$")
 }

@@ -198,7 +198,7 @@ func TestReplacedDataIsUploadedAgainIfItsSafetySnapshotIsDamaged(t *testing.T) {
 	}
 	cluster.waitUntilUnlisted(operation.SafetySnapshotID)
 	cluster.MustBecomeHealthy()
-	if undo := cluster.mustRestore("latest", "--repository", salvage.Repository, "--allow-partial"); undo.KeyCount != int64(expected.KeyCount) {
+	if undo := cluster.mustRestore("latest", "--repository", salvage.Repository, "--allow-partial"); undo.KeyCount != expected.KeyCount {
 		t.Errorf("key count = %d, expected %d", undo.KeyCount, expected.KeyCount)
 	}
 	cluster.expectKeys(liveValue)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
@@ -108,6 +109,7 @@ func TestCutsWaitForTheFullReadOfARestoredCutAndDoNotShareItsDamage(t *testing.T
 	cluster.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "1s")
 	operation := cluster.mustRestore(id, "--replace", "--safety-snapshot", "never")
 	cluster.expectLargeValues(32)
+	time.Sleep(3 * time.Second) // Three recovery points are due meanwhile.
 	status := clustertest.DecodeJSON[struct{ Snapshots snapshot.Status }](t, cluster.MustRunAdmin("status", "--json")).Snapshots
 	if !status.IsVerifyingRestoredCut || status.LatestPointTime.After(operation.SwitchTime) {
 		t.Errorf("status = %+v, expected a verification and no point after %v", status, operation.SwitchTime)

@@ -7,3 +7,5 @@
 **Fix.** After a `NOPERM`, the client starts its ids with the first key of the transaction. Doing so for every user would make the ids of an import look like payments to a consumer of the feed. A last line that ends before its user name counts as an interrupted copy.
 
 **Tests.** `TestIDOfAConfinedUserStartsWithItsKey`, `TestUsersFileThatEndsWithinAConfinedUsersLineChangesNoAccess`.
+
+**Fault of the first fix.** It took a final `#` for the start of a directive, and so refused a valid file.

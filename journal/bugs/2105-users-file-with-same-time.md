@@ -7,3 +7,5 @@
 **Fix.** The contents are hashed.
 
 **Test.** `TestChangedFileIsNoticedDespiteItsFormerTimeAndSize`.
+
+**Fault of the first fix.** Hashing drained a pipe before it was loaded (`TestUsersFileMayBeAPipe`).

@@ -102,8 +102,23 @@ func TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong(t *testing.T) {
 	f.revertKeys(func() {})
 	f.Must(f.client.Set(t.Context(), "key:4", "later", 0).Err())
 	f.Must(f.client.Set(t.Context(), "key:5", "bad", 0).Err())
-	if result := f.revertKeys(func() {}); result.ConflictKeyCount != 1 || result.EarlierKeyCount != 1 || result.RevertedKeyCount != 1 || f.client.Get(t.Context(), "key:5").Val() != "good" {
-		t.Errorf("result = %+v, expected key:3 as a conflict, key:4 as reverted earlier, and key:5 reverted again", result)
+	if result := f.revertKeys(func() {}); result.ConflictKeyCount != 1 || result.EarlierKeyCount != 2 || result.RevertedKeyCount != 0 {
+		t.Errorf("result = %+v, expected key:3 as a conflict, and key:4 and key:5 as reverted earlier", result)
+	}
+	f.Overwrites, f.KeysPerSecond = true, 15
+	if result := f.revertKeys(func() {}); result.RevertedKeyCount != 1 || f.client.Get(t.Context(), "key:4").Val() != "later" {
+		t.Errorf("result with Overwrites and another rate = %+v, expected only key:3 to be reverted", result)
+	}
+}
+
+func TestRevertOverwritesValuesThatExceedOneRequest(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	for index := range 20 {
+		f.Must(f.client.Set(t.Context(), fmt.Sprint("key:", index), strings.Repeat("x", 1<<20), 0).Err())
+	}
+	f.Overwrites = true
+	if result := f.revertKeys(func() {}); result.OverwrittenKeyCount != 20 {
+		t.Errorf("result = %+v, expected 20 overwritten keys", result)
 	}
 }
 

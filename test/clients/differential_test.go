@@ -273,3 +273,41 @@ func compareWithValkey(t *testing.T, shardCount int, usesWatch bool, pipelineCou
 	}
 	t.Logf("%d replies match", requestCount)
 }
+
+// Without a users file all sessions have one user, and only a MULTI that watches all its keys is never refused.
+func TestWatchesOfOneUserMatchValkey(t *testing.T) {
+	t.Parallel()
+	addresses := []string{clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 1}).ListClientAddresses()[0], startValkey(t)}
+	type session struct {
+		connections [2]serverConnection
+		watchedKey  string
+	}
+	var sessions [3]session
+	for index := range sessions {
+		sessions[index].connections = [2]serverConnection{dialServer(t, addresses[0]), dialServer(t, addresses[1])}
+	}
+	random, execReplies := rand.New(rand.NewPCG(1, 0)), map[bool]int{}
+	for step := range 1500 {
+		current, key := &sessions[random.IntN(len(sessions))], "{a}"+strconv.Itoa(random.IntN(3))
+		commands := [][]string{{"INCR", key}}
+		switch choice := random.IntN(5); {
+		case choice == 0:
+		case current.watchedKey == "":
+			commands, current.watchedKey = [][]string{{"WATCH", key}, {"GET", key}}, key
+		case choice == 1:
+			commands, current.watchedKey = [][]string{{"UNWATCH"}}, ""
+		default:
+			commands, current.watchedKey = [][]string{{"MULTI"}, {"INCR", current.watchedKey}, {"EXEC"}}, ""
+		}
+		actual, expected := current.connections[0].runPipeline(t, commands...), current.connections[1].runPipeline(t, commands...)
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("step %d: replies to %q = %q, expected Valkey's %q", step, commands, actual, expected)
+		}
+		if len(commands) == 3 {
+			execReplies[strings.ContainsAny(actual[2], "23456789")]++
+		}
+	}
+	if execReplies[true] == 0 || execReplies[false] == 0 {
+		t.Errorf("counts of applied and other EXECs = %v, expected some of each", execReplies)
+	}
+}

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -64,4 +65,14 @@ func TestChangedFileIsNoticedDespiteItsFormerTimeAndSize(t *testing.T) {
 	if describeText("old") == describeText("new") {
 		t.Error("the descriptions of two contents are equal, expected a difference")
 	}
+}
+
+func TestUsersFileMayBeAPipe(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer reader.Close()
+	_, err = writer.WriteString("reader:read:" + newTestAccount(t, "any", "test-password", RoleRead).PasswordHash + "\n")
+	requireNoError(t, errors.Join(err, writer.Close()))
+	_, err = Open(t.Context(), Options{UsersFile: fmt.Sprint("/dev/fd/", reader.Fd())})
+	requireNoError(t, err)
 }

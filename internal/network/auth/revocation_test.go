@@ -55,7 +55,10 @@ func TestUsersFileThatEndsWithinAConfinedUsersLineChangesNoAccess(t *testing.T) 
 	path := writeTestFile(t, first+confined+"\npayments:write:"+hash+"\n")
 	users, err := LoadUsers(path)
 	requireNoError(t, err)
-	for length := 1; length < len(confined); length++ {
+	if _, err := parseAccounts(first + "#"); err != nil {
+		t.Errorf("error of a file that ends with an empty comment = %v, expected none", err)
+	}
+	for length := 2; length < len(confined); length++ {
 		requireNoError(t, os.WriteFile(path, []byte(first+confined[:length]), 0o600))
 		requireErrorText(t, users.Reload(), "line 2")
 		loaded := *users.byName.Load()

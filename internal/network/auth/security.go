@@ -142,7 +142,9 @@ func watchFiles(ctx context.Context, paths []string, loadedVersion string, reloa
 func describeFiles(paths []string) string {
 	var description []byte
 	for _, path := range paths {
-		if contents, err := os.ReadFile(path); err == nil { // Some deployments give all files one modification time.
+		// Some deployments give all files one modification time. A pipe can be read only once.
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+			contents, _ := os.ReadFile(path) // The reload reports the error.
 			description = fmt.Appendf(description, "%x", sha256.Sum256(contents))
 		}
 		description = append(description, ';')

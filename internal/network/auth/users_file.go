@@ -116,7 +116,7 @@ func parseAccounts(text string) ([]Account, error) {
 	for index, line := range strings.Split(text, "\n") {
 		line = strings.TrimSpace(line)
 		isUnterminated := index == strings.Count(text, "\n")
-		isPartOfDirective := isUnterminated && line != "" && strings.HasPrefix(keyPrefixesDirective, line)
+		isPartOfDirective := isUnterminated && len(line) > len("#") && strings.HasPrefix(keyPrefixesDirective, line)
 		if isPartOfDirective {
 			line = keyPrefixesDirective
 		}

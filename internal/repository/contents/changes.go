@@ -61,6 +61,8 @@ type ChangeOptions struct {
 	MayRepeat bool
 	// RequiresAllIDs makes the scan return ErrIDsExpired if an id may have been both committed and retired between the cuts.
 	RequiresAllIDs bool
+	// MaxPartCount limits the ranges into which one shard is divided. 0 means runtime.GOMAXPROCS.
+	MaxPartCount int
 }
 
 // ScanChanges finds the records that differ between two cuts, which may be in either order, have any shard counts and be in
@@ -102,7 +104,7 @@ func (s *changeScan) compareShards(ctx context.Context, before, after *Snapshot,
 	}
 	parts, partContext := errgroup.WithContext(ctx)
 	slotCount := int(slots.end - slots.start)
-	partCount := min(slotCount, runtime.GOMAXPROCS(0), 1+int(plan.countScannedBytes()/minRangeBytes))
+	partCount := min(slotCount, cmp.Or(s.options.MaxPartCount, runtime.GOMAXPROCS(0)), 1+int(plan.countScannedBytes()/minRangeBytes))
 	memoryBytes := min(plan.estimateMemoryBytes(), scanMemoryBytes)
 	for index := range partCount {
 		part := slotRange{slots.start + base.Slot(slotCount*index/partCount), slots.start + base.Slot(slotCount*(index+1)/partCount)}

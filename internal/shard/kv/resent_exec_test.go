@@ -235,6 +235,9 @@ func TestWatchRefusesUntilTheEndOfItsRetention(t *testing.T) {
 		time.Sleep(3 * watchSweepInterval)
 		h.expectExec(nil, "app", nil, writeA)
 		h.expectWatchCount(watchCount)
+		if byteCount := h.watchMemoryBytes.Load(); watchCount == 0 && byteCount != 0 {
+			t.Errorf("watches take %d bytes after the sweep, expected 0", byteCount)
+		}
 	}
 	runWithWatch(t, false, map[string]func(*testHost, []Watch){
 		"open connection": func(h *testHost, _ []Watch) { expectRetention(h, 1) },

@@ -30,6 +30,8 @@ type changedKey struct {
 	state         liveState
 	isFromExpired bool
 	isFinished    bool
+	// wasReverted is set if an earlier run with the same cuts has reverted the key.
+	wasReverted bool
 	// refusalCount counts the transactions with this key in which a guard has failed.
 	refusalCount int
 }

@@ -12,6 +12,7 @@ import (
 
 // A key that was reverted and then written looks like one that was never reverted. So a TXN reverts a whole batch, or a
 // part that repeated halving gives, and its id follows from the two cuts and those keys. A later run finds the id again.
+// The id of a whole batch is used before that of any part, so a batch that no run has written costs one read.
 
 // keyRange is a batch, or a part of it that repeated halving gives.
 type keyRange []*changedKey
@@ -24,19 +25,47 @@ func (r keyRange) visitRanges(visit func(keyRange) bool) {
 	}
 }
 
-func (p *pass) computeRangeName(keys keyRange) string {
+// divideRange returns the largest parts of r for which needsHalving is false.
+func (r keyRange) divideRange(needsHalving func(keyRange) bool) (parts []keyRange) {
+	r.visitRanges(func(keys keyRange) bool {
+		isHalved := needsHalving(keys)
+		if !isHalved {
+			parts = append(parts, keys)
+		}
+		return isHalved
+	})
+	return parts
+}
+
+func (r keyRange) countLiveBytes() (byteCount int) {
+	for _, key := range r {
+		if key.live != nil {
+			byteCount += len(key.live.Data)
+		}
+	}
+	return byteCount
+}
+
+// batch is the keys that one goroutine reverts.
+type batch struct {
+	keyRange
+	// isIDUsed is set once the id of the whole keyRange has an outcome.
+	isIDUsed bool
+}
+
+func (p *pass) newRangeRequest(commandName string, keys keyRange, description string) *batchclient.Request {
 	hashed := []byte(p.From.Manifest.ID + " " + p.To.Manifest.ID)
 	for _, key := range keys {
 		hashed = base.AppendBytes(hashed, key.name)
 	}
-	return fmt.Sprintf("%.16x", sha256.Sum256(hashed))
+	return p.client.NewRequestWithID(commandName, keys[0].name, fmt.Sprintf("%.16x", sha256.Sum256(hashed)), description)
 }
 
 // readStatuses returns the reply of TXNSTATUS for the id of each of ranges.
 func (p *pass) readStatuses(ctx context.Context, ranges []keyRange) ([]*batchclient.Request, error) {
 	requests := make([]*batchclient.Request, len(ranges))
 	for index, keys := range ranges {
-		requests[index] = p.client.NewRequestWithID("txnstatus", keys[0].name, p.computeRangeName(keys), "read the status of an earlier run")
+		requests[index] = p.newRangeRequest("txnstatus", keys, "read the status of an earlier run")
 	}
 	if !p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
 		for _, request := range requests {
@@ -47,45 +76,51 @@ func (p *pass) readStatuses(ctx context.Context, ranges []keyRange) ([]*batchcli
 	return requests, p.client.SendRequests(ctx, requests)
 }
 
-// findEarlierReverts changes the state of the unfinished conflicts of batch that an earlier run has reverted.
-func (p *pass) findEarlierReverts(ctx context.Context, batch keyRange) error {
-	isConflict := func(key *changedKey) bool { return !key.isFinished && key.state == stateConflict }
-	var ranges []keyRange
-	batch.visitRanges(func(keys keyRange) bool {
-		hasConflict := slices.ContainsFunc(keys, isConflict)
-		if hasConflict {
-			ranges = append(ranges, keys)
-		}
-		return hasConflict
-	})
+// findEarlierReverts sets changedKey.wasReverted and keys.isIDUsed.
+func (p *pass) findEarlierReverts(ctx context.Context, keys *batch) error {
+	ranges := []keyRange{keys.keyRange}
 	statuses, err := p.readStatuses(ctx, ranges)
-	for index, keys := range ranges {
-		for _, key := range keys {
-			if err == nil && statuses[index].Reply == "COMMITTED" && isConflict(key) {
-				key.state = stateRevertedEarlier
-			}
+	if keys.isIDUsed = statuses[0].Reply != nil; err == nil && keys.isIDUsed && statuses[0].Reply != "COMMITTED" {
+		ranges = nil
+		keys.visitRanges(func(part keyRange) bool {
+			ranges = append(ranges, part)
+			return true
+		})
+		statuses, err = p.readStatuses(ctx, ranges)
+	}
+	for index, part := range ranges {
+		for _, key := range part {
+			key.wasReverted = key.wasReverted || statuses[index].Reply == "COMMITTED"
 		}
 	}
 	return err
 }
 
-// writeKeys reverts the unfinished keys of batch, and finishes those whose guards hold. isRetry gives each key its own TXN.
-func (p *pass) writeKeys(ctx context.Context, batch keyRange, isRetry bool) (written []*changedKey, err error) {
-	var ranges []keyRange
-	batch.visitRanges(func(keys keyRange) bool {
-		needsHalving := isRetry && len(keys) > 1 || slices.ContainsFunc(keys, func(key *changedKey) bool { return key.isFinished })
-		if !needsHalving {
-			ranges = append(ranges, keys)
-		}
-		return needsHalving
+// writeKeys reverts the unfinished keys of part, and finishes those whose guards hold. isRetry gives each key its own TXN.
+func (p *pass) writeKeys(ctx context.Context, whole *batch, part keyRange, isRetry bool) (written []*changedKey, err error) {
+	ranges := part.divideRange(func(keys keyRange) bool {
+		isWritten := whole.isIDUsed && len(keys) == len(whole.keyRange)
+		isTooLarge := keys.countLiveBytes() > 2*batchclient.MaxTransactionBytes
+		return len(keys) > 1 && (isRetry || isWritten || isTooLarge) || slices.ContainsFunc(keys, func(key *changedKey) bool { return key.isFinished })
 	})
+	if len(ranges) == 0 {
+		return nil, nil
+	}
+	if !whole.isIDUsed && len(ranges[0]) < len(whole.keyRange) {
+		failure := p.newRangeRequest("txn", whole.keyRange, "write the keys")
+		failure.Arguments = append(failure.Arguments, "ifexists", part[0].name, "ifabsent", part[0].name)
+		if err := p.client.SendRequests(ctx, []*batchclient.Request{failure}); err != nil {
+			return nil, err
+		}
+	}
+	whole.isIDUsed = true
 	statuses, err := p.readStatuses(ctx, ranges)
 	if err != nil {
 		return nil, err
 	}
 	transactions := make([]*batchclient.Request, len(ranges))
 	for index, keys := range ranges {
-		transaction := p.client.NewRequestWithID("txn", keys[0].name, p.computeRangeName(keys), "write the keys")
+		transaction := p.newRangeRequest("txn", keys, "write the keys")
 		if statuses[index].Reply != nil { // A used id would apply nothing.
 			transaction = p.client.NewTransaction(keys[0].name, "write the keys")
 		}

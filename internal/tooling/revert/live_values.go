@@ -84,8 +84,10 @@ func classifyKeys(ctx context.Context, client *batchclient.Client, clock cluster
 		// Two expiry times within the tolerance both match. The guard on the exact time then decides.
 		isBad := hasState(key.to) && key.refusalCount < maxBadRefusalCount
 		switch {
-		case hasState(key.from) && (key.live == nil || !isBad):
+		case hasState(key.from) && (key.live == nil || !isBad || key.wasReverted):
 			key.state = stateGood
+		case key.wasReverted:
+			key.state = stateRevertedEarlier
 		case isBad:
 			key.state = stateBad
 		default:

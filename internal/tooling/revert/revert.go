@@ -105,14 +105,15 @@ func (p *pass) run(ctx context.Context) (result *Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var batches sync.WaitGroup
-	err = contents.ScanChanges(ctx, p.From, p.To, contents.ChangeOptions{ScanOptions: p.Selection}, func(changes iter.Seq[*contents.Change]) error {
+	// The batches must be the same in every run, on any machine.
+	err = contents.ScanChanges(ctx, p.From, p.To, contents.ChangeOptions{ScanOptions: p.Selection, MaxPartCount: 1}, func(changes iter.Seq[*contents.Change]) error {
 		for keys := range p.divideChanges(changes) {
 			if err := p.batchPermits.Acquire(ctx, 1); err != nil {
 				return err
 			}
 			batches.Go(func() {
 				defer p.batchPermits.Release(1)
-				if err := p.revertBatch(ctx, keys); err != nil {
+				if err := p.revertBatch(ctx, &batch{keyRange: keys}); err != nil {
 					cancel(err)
 				}
 			})
@@ -132,7 +133,7 @@ func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*cha
 		var keys []*changedKey
 		byteCount := 0
 		for change := range changes {
-			isFull := len(keys) == p.limiter.Burst() || byteCount >= batchclient.MaxTransactionBytes
+			isFull := len(keys) == maxBatchKeyCount || byteCount >= batchclient.MaxTransactionBytes
 			if isFull || len(keys) > 0 && p.client.FindShard(change.Name) != p.client.FindShard(keys[0].name) {
 				if !yield(keys) {
 					return
@@ -147,21 +148,29 @@ func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*cha
 	}
 }
 
-// revertBatch writes keys in one TXN. If a client has changed one meanwhile, it reads them again and writes each on its own.
-func (p *pass) revertBatch(ctx context.Context, batch keyRange) error {
+func (p *pass) revertBatch(ctx context.Context, whole *batch) error {
+	if err := p.findEarlierReverts(ctx, whole); err != nil {
+		return err
+	}
+	for _, part := range whole.divideRange(func(keys keyRange) bool { return len(keys) > p.limiter.Burst() }) {
+		if err := p.revertPart(ctx, whole, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// revertPart writes part in one TXN. If a client has changed a key meanwhile, it reads them again and writes each on its own.
+func (p *pass) revertPart(ctx context.Context, whole *batch, part keyRange) error {
 	for isRetry := false; ; isRetry = true {
-		keys := slices.DeleteFunc(slices.Clone(batch), func(key *changedKey) bool { return key.isFinished })
+		keys := slices.DeleteFunc(slices.Clone(part), func(key *changedKey) bool { return key.isFinished })
 		if len(keys) == 0 {
 			return nil
 		}
 		if err := p.limiter.WaitN(ctx, len(keys)); err != nil {
 			return err
 		}
-		err := classifyKeys(ctx, p.client, p.clock, keys)
-		if err == nil && !p.Overwrites {
-			err = p.findEarlierReverts(ctx, batch)
-		}
-		if err != nil {
+		if err := classifyKeys(ctx, p.client, p.clock, keys); err != nil {
 			return err
 		}
 		if err := p.writeConflicts(keys); err != nil {
@@ -173,7 +182,7 @@ func (p *pass) revertBatch(ctx context.Context, batch keyRange) error {
 				finished = append(finished, key)
 			}
 		}
-		written, err := p.writeKeys(ctx, batch, isRetry)
+		written, err := p.writeKeys(ctx, whole, part, isRetry)
 		p.countKeys(append(finished, written...))
 		if err != nil {
 			return err

@@ -60,6 +60,17 @@ func (e *Engine) wakeCompactions() {
 	}
 }
 
+// changeSuspensionCount adds addend to suspensionCount.
+func (d *database) changeSuspensionCount(addend int) {
+	d.suspensionMutex.Lock()
+	defer d.suspensionMutex.Unlock()
+	d.suspensionCount += addend
+	pebbleutil.SetAutomaticCompactions(d.DB, d.suspensionCount == 0)
+	if d.suspensionCount == 0 {
+		d.compactionScheduler.Start(d.DB, d.planCompaction)
+	}
+}
+
 func (g *Group) noteScan() {
 	g.scanCount.Add(1)
 	if !g.engine.hasNewScans.Load() {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,6 +42,9 @@ type database struct {
 	compactionScheduler pebbleutil.CompactionScheduler
 	blockSizer          pebbleutil.CompactionBlockSizer
 	isOpen              atomic.Bool
+	// Pebble's own compactions wait while suspensionCount, which suspensionMutex guards, is positive.
+	suspensionMutex sync.Mutex
+	suspensionCount int
 	// isScrubbed belongs to scrubClones.
 	isScrubbed bool
 	// references counts the owner, the snapshots and the calls in progress. The last one deletes the database.

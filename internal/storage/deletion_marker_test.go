@@ -10,14 +10,13 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
-	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 func TestDamagedFileOfADroppedGroupIsDeleted(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	engine := mustOpenEngine(t, directory, Options{})
-	pebbleutil.SuspendAutomaticCompactions(engine.root.DB)
+	engine.root.changeSuspensionCount(1)
 	requireNoError(t, errors.Join(installRecord(engine, 1), installRecord(engine, 2)))
 	space := mustOpenGroup(t, engine, 2).space
 	engine.stop() // Maintenance would excise the keyspace.

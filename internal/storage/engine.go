@@ -67,6 +67,7 @@ type Engine struct {
 	snapshot atomic.Pointer[sharedSnapshot]
 	// snapshotCount includes the earlier snapshots that views still use.
 	snapshotCount atomic.Int64
+	dropped       droppedKeyspaces
 
 	// reserveFileBytes belongs to growReserveFile.
 	reserveFileBytes int64

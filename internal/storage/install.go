@@ -205,6 +205,10 @@ func (e *Engine) ingestReplacements(batch []*replacement) error {
 			return err
 		}
 	}
+	if len(previousGroups) > 0 {
+		e.dropped.addDrop(d, slices.Collect(maps.Keys(previousGroups)))
+		defer e.dropped.cancelUnpublishedDrop(e)
+	}
 	return e.ingest(d.number.getKeyspace(0), outputs, runs, func() {
 		// A dropped group must not be read with the new snapshot, nor an added one with the old.
 		for _, dropped := range batch[1:] {

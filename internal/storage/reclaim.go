@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 const (
@@ -77,7 +75,7 @@ func (r *spaceReclaimer) reclaimSpace() error {
 		isUrgent := isShort && time.Since(end) > urgentReclaimInterval && size.estimateGarbageBytes(!isRecent) > size.byteCount/garbageDivisor
 		// The estimate misses a few deleted values that are much larger than the others.
 		isUrgent = isUrgent || size.tombstoneCount > 0 && time.Since(end) > fullDiskReclaimInterval && e.IsNearlyFull()
-		if isUrgent || !isRecent && size.hasManyTombstones() {
+		if (isUrgent || !isRecent && size.hasManyTombstones()) && !e.dropped.hasKeyspace(space) {
 			spaces = append(spaces, space)
 		}
 	}
@@ -104,7 +102,8 @@ func (r *spaceReclaimer) reclaimSpace() error {
 func (d *database) compactKeyspace(space keyspace) error {
 	e := d.engine
 	if e.IsNearlyFull() {
-		defer pebbleutil.SuspendAutomaticCompactions(d.DB)()
+		d.changeSuspensionCount(1)
+		defer d.changeSuspensionCount(-1)
 	}
 	lower, upper := keyspaceRange{space, space}.encodeBounds()
 	for _, lastKey := range e.sizes.Load().byKeyspace[space].partEnds {

@@ -66,6 +66,7 @@ func (s *sharedSnapshot) release() {
 			_ = s.databases[index].Close() // Closing a snapshot cannot fail.
 			s.databases[index].database.release()
 		}
+		s.engine.dropped.removeSnapshot(s.number)
 		s.engine.snapshotCount.Add(-1)
 	}
 }
@@ -78,6 +79,7 @@ func (e *Engine) newSnapshot() *sharedSnapshot {
 	if previous != nil {
 		snapshot.number = previous.number + 1
 	}
+	e.dropped.addSnapshot(snapshot.number)
 	for index, d := range e.listDatabases() {
 		d.references.Acquire()
 		state := &snapshot.databases[index]

@@ -12,9 +12,9 @@ then started an overload. It now returns to what the node finishes within its ta
 refused that client in the model of an uneven machine.
 
 **Open.** One or two connections cannot be told from `valkey-cli --pipe`, which does not resend, so they are only slowed down. Behind a full pipeline the first refusal takes 1 s.
-With three nodes on one saturated core, an admitted `SET` takes about 65 ms and a transfer 140 ms, so many replies are still later than 100 ms. A target of 15 ms made
+With three nodes on one saturated core, an admitted `SET` takes about 65 ms and a transfer 140 ms, so 14% of the flood and 78% of a light client's transfers were still later than 100 ms, up to 410 ms. A target of 15 ms made
 99.8% of the flood and 85% of the transfers timely, but would starve a node that is slow at any load.
 
-**Cost.** A bulk load on three or more connections to one node can get `TRYAGAIN`.
+**Cost.** A bulk load on three or more connections to one node can get `TRYAGAIN`. One `valkey-cli --pipe` loaded 3 million keys without an error, but four at once had half of theirs refused.
 
 **Tests.** pace `TestOverloadAdmitsOrRefusesEachWriteWithin100Milliseconds`, `TestClosedLoopWithinTheTargetDelayWaitsOnlyAtItsStart`, `TestKnownIssueOverloadOnTwoConnectionsIsDelayedAndNotRefused`.

@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Leads on repeated recoveries, copies and restores](recovery-leads.md)
 - [The checksum decides what follows a recovery](partial-cuts.md)
 - [Restore from checkpoints](checkpoints.md)
+- [Checks after a restore](checks-after-a-restore.md)
 - [Cuts after a restore](cuts-after-a-restore.md)
 
 ## Transactions
@@ -164,6 +165,7 @@ Each file records one decision: the problem, the options with their figures, and
 
 ## Tests and checkers
 
+- [Finding intermittent test failures](intermittent-tests.md)
 - [The load generator](load-generator.md)
 - [The payment workload and its check](payment-workload.md)
 - [Checking snapshots at full load, without clocks](snapshot-checker.md)
@@ -187,3 +189,4 @@ Each file records one decision: the problem, the options with their figures, and
 - [The single runs of 373704a](runs-of-0.2.md)
 - [A review of the speed work before 0.2](review-of-0.2.md)
 - [0.3 against 0.2.1](runs-of-0.3.md)
+- [The unreleased work that followed 0.3.0](work-after-0.3.0.md)

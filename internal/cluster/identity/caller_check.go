@@ -37,7 +37,13 @@ func (g *Guard) CheckCaller(caller transport.Caller) (base.NodeID, error) {
 		return 0, err
 	}
 	g.checker.laterNodes.recordCall(current, caller.Node)
-	if caller.CarriesData {
+	// A caller that is about to be excluded may instead have just joined the accepted cluster.
+	if later := &g.checker.laterNodes; later.isExcluded(current, caller.Node) {
+		if _, wasAwaited := later.awaitedCallers.Load(caller); !wasAwaited {
+			current = g.waitForNodeID(caller.Node)
+			later.awaitedCallers.Store(caller, true)
+		}
+	} else if caller.CarriesData {
 		current = g.waitForNodeID(caller.Node)
 	}
 	listed := current.GetNode(caller.Node)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
@@ -92,6 +93,24 @@ func TestOnlyAListedDirectoryOpensALane(t *testing.T) {
 		caller.CarriesData = true
 		if _, laneErr := callee.CheckCaller(caller); node != test.callerNode || callErr != nil || (laneErr == nil) != test.isListed {
 			t.Errorf("%+v: a call counts for node %d with error %v, and a lane has error %v", test, node, callErr, laneErr)
+		}
+	}
+}
+
+func TestAcceptedDiskDoesNotExcludeANodeThatHasJustJoined(t *testing.T) {
+	t.Parallel()
+	for _, hasJoined := range []bool{false, true} {
+		callee := startTestServer(t, 1, 0, true)
+		current := callee.GetTopology()
+		callee.checker.laterNodes.excludingVersion.Store(current.Version)
+		if hasJoined {
+			editor := current.Edit()
+			editor.AddNode(topology.Endpoint{Token: "token 3"})
+			time.AfterFunc(listingTimeout/100, func() { _ = callee.MergeTopology(editor.EncodeDelta(0), nil) })
+		}
+		node, err := callee.CheckCaller(transport.Caller{Node: 3, Credentials: transport.Credentials{Address: "127.0.0.1:0", Token: "token 3"}})
+		if err = errors.Join(err, callee.CheckPeer(node, nil)); errors.Is(err, system.ErrLost) == hasJoined {
+			t.Errorf("error = %v for a node that has joined the accepted cluster: %t", err, hasJoined)
 		}
 	}
 }

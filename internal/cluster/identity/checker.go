@@ -166,6 +166,7 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 			if nodes := c.stopLaterNodes(); len(nodes) > 0 {
 				return wait{reasonLaterNodes, nodes}, nil
 			}
+			c.laterNodes.excludingVersion.Store(0)
 			return wait{}, c.admitProcess(ctx)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {

@@ -23,8 +23,10 @@ const (
 // laterNodeTable has the nodes that joined the cluster after the state of this disk. They can be the majority of a
 // shard, so they must stop before a rolled-back disk serves. It is safe for concurrent use.
 type laterNodeTable struct {
-	// excludingVersion is the topology version in which later nodes are refused as lost, or 0.
+	// excludingVersion is the topology version in which later nodes are refused as lost. It is 0 again after the admission.
 	excludingVersion atomic.Uint64
+	// awaitedCallers has each transport.Caller that no topology has listed within listingTimeout.
+	awaitedCallers sync.Map
 
 	// areRecordsQuiet is set once watchLaterRecords has ended.
 	areRecordsQuiet atomic.Bool

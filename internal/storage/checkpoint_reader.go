@@ -12,10 +12,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
-// A checkpoint is opened only if its manifest has at most 1/manifestMemoryDivisor of Options.MemoryBytes. Release 0.3.0
-// wrote manifests of up to 128 MiB.
-const manifestMemoryDivisor = 24
-
 // CheckpointReader reads one checkpoint, which does not expire meanwhile. Reads fail if it is deleted to free space.
 // Its methods are safe for concurrent use.
 type CheckpointReader struct {
@@ -54,15 +50,11 @@ func (e *Engine) openCheckpointDatabase(directory string) (*pebble.DB, error) {
 	if err := pebbleutil.CheckManifest(e.options.FileSystem, directory); err != nil {
 		return nil, err
 	}
-	limitBytes := max(e.options.MemoryBytes/manifestMemoryDivisor, 4*maxManifestBytes)
-	if manifestBytes := pebbleutil.MeasureManifest(e.options.FileSystem, directory); manifestBytes > limitBytes {
-		return nil, fmt.Errorf("its manifest has %d bytes, but the memory budget allows %d", manifestBytes, limitBytes)
-	}
 	pebbleutil.DeleteOptionsFiles(e.options.FileSystem, directory)
 	options := (&database{engine: e}).newPebbleOptions()
 	options.ReadOnly, options.DisableTableStats = true, true
 	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // The read returns the error.
-	return pebble.Open(directory, options)
+	return pebbleutil.OpenDatabase(directory, options, maxReplayedManifestBytes)
 }
 
 func (s *checkpointStore) setOpenNumber(number uint64) {

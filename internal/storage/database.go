@@ -74,7 +74,7 @@ func (d *database) open() error {
 	options := d.newPebbleOptions()
 	// Without its manifest marker, Pebble would create an empty database and delete the sstables.
 	options.ErrorIfNotExists = d != e.root || slices.ContainsFunc(names, isSSTable)
-	if d.DB, err = pebble.Open(d.directory, options); err != nil {
+	if d.DB, err = pebbleutil.OpenDatabase(d.directory, options, maxReplayedManifestBytes); err != nil {
 		return classifyOpenError(err)
 	}
 	d.files = e.files.AddDatabase(d.directory)

@@ -38,6 +38,8 @@ const (
 	// Pebble rewrites its manifest at maxManifestBytes, once the edits have as many files as the database. Each checkpoint
 	// copies the manifest, and pebble.Open needs about six times its size in memory.
 	maxManifestBytes = 1 << 20
+	// A manifest above maxReplayedManifestBytes is filtered first. Releases up to 0.3.0 wrote up to 128 MiB.
+	maxReplayedManifestBytes = 4 * maxManifestBytes
 )
 
 // ComputeBlockCacheBytes returns the block cache's share of Options.MemoryBytes. In a build with cgo, that

@@ -6,10 +6,9 @@
 
 **Cause.** `MaxManifestFileSize` had its default, and `pebble.Open` keeps the metadata of every sstable that the manifest has ever added.
 
-**Fix.** The manifest is rewritten from 1 MiB on, and its copies count toward the checkpoints' size. A checkpoint whose manifest exceeds 1/24 of the engine's memory, as those of 0.3.0 can, is not opened.
+**Fix.** The manifest is rewritten from 1 MiB on, and its copies count toward the checkpoints' size. A manifest above 4 MiB, as earlier releases leave one, is replayed from a copy in memory that lacks the deleted sstables. That needs a decoder for the few entry types that the engine causes; with any other, Pebble reads the original.
+A first attempt refused such checkpoints instead, and left the first start after an upgrade over its budget.
 
-**Still open.** The first start after 0.3.0 replays that release's manifest once.
-
-**Test.** `TestManifestStaysSmallAndCountsTowardEachCheckpoint`.
+**Test.** `TestManifestStaysSmallAndCountsTowardEachCheckpoint`, `TestLargeManifestIsReplayedWithoutItsDeletedSSTables`.
 
 **Cost.** One rewrite of the list of sstables for each MiB of edits.

@@ -11,9 +11,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
-// listLegacyVoters returns the voters of the system group that last ran release 0.2.1.
+// listLegacyVoters returns the voters of the system group that last ran release 0.2.1. Earlier releases write no records.
 func listLegacyVoters(current *topology.Topology) []base.NodeID {
-	return filterNodes(current.GetShard(topology.SystemShard).ListNodes(), func(id base.NodeID) bool { return witness.IsLegacyNode(current.GetNode(id)) })
+	return filterNodes(current.GetShard(topology.SystemShard).ListNodes(), func(id base.NodeID) bool {
+		node := current.GetNode(id)
+		return witness.IsLegacyNode(node) && node.MaxClusterVersion >= base.MinClusterVersion
+	})
 }
 
 // watchLegacyVoters ends witness.Client.MayHaveLegacyOriginal once a voter of this cluster answers with release 0.2.1, which

@@ -23,3 +23,14 @@ func TestVoterRenewsItsRecordBesideALegacyCoordinator(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyVotersOfTheReleaseWithRecordsAreLegacyVoters(t *testing.T) {
+	editor := topology.New("cluster", 1, "")
+	for _, version := range []base.ClusterVersion{0, base.MinClusterVersion - 1, base.MinClusterVersion, base.MaxClusterVersion} {
+		editor.AddNode(topology.Endpoint{MaxClusterVersion: version})
+	}
+	editor.SetShard(topology.SystemShard, topology.NewShard(nodeIDs{1, 2, 3, 4}))
+	if voters := listLegacyVoters(editor.Topology); len(voters) != 1 || voters[0] != 3 {
+		t.Errorf("legacy voters = %v, expected node 3", voters)
+	}
+}

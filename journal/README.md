@@ -190,3 +190,4 @@ Each file records one decision: the problem, the options with their figures, and
 - [A review of the speed work before 0.2](review-of-0.2.md)
 - [0.3 against 0.2.1](runs-of-0.3.md)
 - [The unreleased work that followed 0.3.0](work-after-0.3.0.md)
+- [What the fixes of 0.3.1 cost](cost-of-0.3.1.md)

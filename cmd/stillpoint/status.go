@@ -97,7 +97,7 @@ func describeHealth(status health.Status) string {
 		return fmt.Sprintf("%d shards refuse clients until their transactions are checked", status.UncheckedShardCount)
 	case status.RefusingShardCount > 0:
 		return fmt.Sprintf("transactions are partial, so %d shards refuse clients; %s", status.RefusingShardCount, refusalAdvice)
-	case status.HasPartialTransactions:
+	case status.HasPartialTransactions && (status.NeedsRepair() || status.IsHealthy):
 		return "transactions are partial, so cuts are PARTIAL; see `stillpoint shard recover --last-report`"
 	case len(status.DeadLinks) > 0:
 		return fmt.Sprintf("the node pairs %v cannot reach each other", status.DeadLinks)

@@ -23,7 +23,7 @@ const (
 // Status is the coordinator's view of the cluster.
 type Status struct {
 	ClusterID string `json:"cluster_id"`
-	// IsHealthy is set if every replica of every group can take writes, every group keeps its majority if any one node stops, and no transaction is partial.
+	// IsHealthy is set if every replica of every group can take writes, every group keeps its majority if any one node stops, and NeedsRepair is false.
 	IsHealthy    bool            `json:"is_healthy"`
 	Coordinator  base.NodeID     `json:"coordinator"`
 	SystemVoters []base.NodeID   `json:"system_voters"`
@@ -184,9 +184,15 @@ func (m *Monitor) GetStatus() Status {
 	isFullyReplicated := status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
 	status.HasPartialTransactions, status.RefusingShardCount = current.HasPartialTransactions(), len(current.ListRefusingShards())
 	toleratesAStop := isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
-	status.IsHealthy = toleratesAStop && !status.HasPartialTransactions && status.UncheckedShardCount == 0
+	status.IsHealthy = toleratesAStop && !status.NeedsRepair() && status.UncheckedShardCount == 0
 	status.IsSystemGroupZoneDependent = IsZoneDependent(current, status.SystemVoters, len(status.SystemVoters))
 	return status
+}
+
+// NeedsRepair reports whether partial transactions clear IsHealthy. Before base.FeatureTransactionChecksum they do not,
+// because the rolling upgrade waits for IsHealthy, which release 0.2.1 reports in the same state.
+func (s *Status) NeedsRepair() bool {
+	return s.HasPartialTransactions && s.ClusterVersion.Supports(base.FeatureTransactionChecksum)
 }
 
 // ProbeNodes clears status.IsHealthy if a node has failed since its last report.

@@ -43,3 +43,12 @@ func TestShardIsUncheckedDuringItsRedoAndItsChecksumRound(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkedCutsNeedARepairOnlyAfterUpgradeFinalize(t *testing.T) {
+	for version, expected := range map[base.ClusterVersion]bool{3: false, 4: true, 5: true} {
+		status := Status{ClusterVersion: version, HasPartialTransactions: true}
+		if actual := status.NeedsRepair(); actual != expected {
+			t.Errorf("cluster version %d: NeedsRepair = %t, expected %t", version, actual, expected)
+		}
+	}
+}

@@ -338,6 +338,9 @@ func (c *checker) askWitness(ctx context.Context, cached *topology.Topology, id 
 		}
 	}
 	response, callErr := checkMethod.Call(ctx, c.Transport, id, request)
+	response = c.start.resolveLegacyOrigin(response, func(request legacyOriginRequest) (uint8, error) {
+		return legacyOriginMethod.Call(ctx, c.Transport, id, request)
+	})
 	if callErr == nil || cached.GetNode(id) == nil {
 		return response, callErr
 	}

@@ -119,7 +119,7 @@ func (s Selector) ReadRecoveryWindow(ctx context.Context, sourceCluster string) 
 		if len(head.Runs) == 0 {
 			return nil, err
 		}
-		if head.Runs, err = s.splitUnflaggedRuns(ctx, head); err != nil {
+		if head.Runs, err = s.SplitUnflaggedRuns(ctx, head); err != nil {
 			return nil, err
 		}
 		window := head.GetRecoveryWindow()

@@ -99,9 +99,9 @@ func (w *RecoveryWindow) addPartialSnapshot(manifest Manifest) {
 	w.Partial[index].SnapshotIDs = append(w.Partial[index].SnapshotIDs, manifest.ID)
 }
 
-// splitUnflaggedRuns returns the runs of head with an exact Run.IsPartial, which release 0.2.1 does not set. It reads every
+// SplitUnflaggedRuns returns the runs of head with an exact Run.IsPartial, which release 0.2.1 does not set. It reads every
 // point of a run that starts without a transaction checksum.
-func (s Selector) splitUnflaggedRuns(ctx context.Context, head Statement) (runs []Run, _ error) {
+func (s Selector) SplitUnflaggedRuns(ctx context.Context, head Statement) (runs []Run, _ error) {
 	source := s.repository.withoutSignatureChecks() // The flag only shortens the window, and an earlier key may have signed a point.
 	for _, run := range head.Runs {
 		runs = append(runs, run)
@@ -127,6 +127,29 @@ func (s Selector) splitUnflaggedRuns(ctx context.Context, head Statement) (runs 
 		}
 	}
 	return runs, nil
+}
+
+// ApplySplitRuns divides runs as splitRuns, the result of SplitUnflaggedRuns for an earlier statement, does. It leaves out
+// the points that have since extended a run after a PARTIAL one, and isExact is then false.
+func ApplySplitRuns(runs, splitRuns []Run) (result []Run, isExact bool) {
+	isExact = true
+	for _, run := range runs {
+		parts := slices.DeleteFunc(slices.Clone(splitRuns), func(part Run) bool {
+			return part.Last.Number < run.First.Number || part.First.Number > run.Last.Number
+		})
+		if run.IsPartial || !slices.ContainsFunc(parts, func(part Run) bool { return part.IsPartial }) {
+			result = append(result, run)
+			continue
+		}
+		parts[0].First = run.First
+		if last := &parts[len(parts)-1]; last.IsPartial {
+			isExact = isExact && last.Last.Number == run.Last.Number
+		} else {
+			last.Last = run.Last
+		}
+		result = append(result, parts...)
+	}
+	return result, isExact
 }
 
 // markPartialSnapshots sets Event.IsPartial from the manifests in entries.

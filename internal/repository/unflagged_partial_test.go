@@ -21,6 +21,13 @@ func TestWindowAndHistoryShowThePartialCutsOfRelease021(t *testing.T) {
 	if window.LatestID != cuts[3].ID || len(window.Partial) != 2 || window.Partial[0].LastID != cuts[2].ID {
 		t.Errorf("window = %+v, expected it to end at %s, with two PARTIAL periods", window, cuts[3].ID)
 	}
+	splitRuns, err := NewSelector(cluster.target).SplitUnflaggedRuns(t.Context(), cluster.head)
+	mustSucceed(t, err)
+	later := cluster.head // Its first point has expired.
+	later.Runs, _ = ApplySplitRuns([]Run{{First: splitRuns[1].First, Last: later.Runs[0].Last}}, splitRuns)
+	if window := later.GetRecoveryWindow(); !window.EarliestTime.Equal(cuts[3].CutTime) || window.LatestID != cuts[3].ID {
+		t.Errorf("later window = %+v, expected only %s", window, cuts[3].ID)
+	}
 	history, err := NewAuditor(cluster.target).ReadFullHistory(t.Context(), "c")
 	mustSucceed(t, err)
 	for index, cut := range cuts {

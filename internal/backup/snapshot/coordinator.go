@@ -61,6 +61,8 @@ type coordinator struct {
 	// verified is replaced, and damagedParent cleared, when a restore begins.
 	verified      atomic.Pointer[verifiedPieces]
 	damagedParent atomic.Pointer[damagedParent]
+	// splitRuns is the last result of findUnflaggedPoints. It needs mutex.
+	splitRuns []repository.Run
 	// nodesWithoutIdentity is that of Status. It needs mutex.
 	nodesWithoutIdentity []base.NodeID
 }
@@ -109,6 +111,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go c.scrubSuspectedPaths()
 	go c.verifyParents()
 	go c.restorePartialFlags()
+	go c.findUnflaggedPoints()
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()
 	c.runScrubSchedule()
@@ -351,11 +354,12 @@ func (c *coordinator) waitForOutcome(ctx context.Context, requestID string) (out
 
 func (c *coordinator) getStatus() Status {
 	c.mutex.Lock()
-	now, nodesWithoutIdentity := c.readClock(), c.nodesWithoutIdentity
+	now, nodesWithoutIdentity, splitRuns := c.readClock(), c.nodesWithoutIdentity, c.splitRuns
 	stored, attempts, catchUp, pointFailure := c.manager.GetCatalog(), c.manager.ListAttempts(now), c.manager.GetCatchUp(now), c.manager.GetPointFailure()
 	c.mutex.Unlock()
 	latest, _ := stored.FindLatest()
 	head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
+	head.Runs, _ = repository.ApplySplitRuns(head.Runs, splitRuns)
 	window, settings := head.GetRecoveryWindow(), &stored.Settings
 	status := Status{LatestID: latest.ID, LatestCutTime: latest.CutTime, Interval: settings.Interval, ScheduleState: stored.Schedule,
 		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), DamagedPoints: window.Damaged,

@@ -127,6 +127,34 @@ func (c *coordinator) restorePartialFlags() {
 	}
 }
 
+// findUnflaggedPoints returns once splitRuns has the recovery points that release 0.2.1 marked as partial, or the term ends.
+func (c *coordinator) findUnflaggedPoints() {
+	var splitRuns []repository.Run
+	for delay := catalogRetryInterval; c.ctx.Err() == nil; delay = min(2*delay, time.Minute) {
+		header := c.getHeader()
+		head, _ := repository.DecodeStatement(header.Head.Encoded) // It was decoded when it was staged.
+		if len(head.Runs) == 0 || c.system.GetTopology().CountsTransactionsFrom(head.Runs[0].First.CutTime) {
+			return
+		}
+		if _, isExact := repository.ApplySplitRuns(head.Runs, splitRuns); splitRuns == nil || !isExact {
+			store, err := c.openRepository(c.ctx, header.Repository)
+			if err == nil {
+				splitRuns, err = repository.NewSelector(store).SplitUnflaggedRuns(c.ctx, head)
+			}
+			c.logFailure("the recovery window may include PARTIAL points from before the upgrade", err)
+		}
+		if splitRuns != nil {
+			c.mutex.Lock()
+			c.splitRuns = splitRuns
+			c.mutex.Unlock()
+			if !splitRuns[len(splitRuns)-1].IsPartial { // Otherwise a COMPLETE point can still extend that run.
+				return
+			}
+		}
+		_ = syncutil.Sleep(c.ctx, delay)
+	}
+}
+
 func (c *coordinator) listPartialSnapshots() (ids []string, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, collectionTimeout)
 	defer cancel()

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -104,4 +105,27 @@ func TestKnownIssueResentExecOverwritesBeforeUpgradeFinalize(t *testing.T) {
 		violation = fmt.Errorf("the EXEC without its watch has left the balance %s", client.Get(ctx, "balance").Val())
 	}
 	testkit.ExpectFailure(t, violation, "has left the balance 1$")
+}
+
+// A server sees the same requests from a single task that gives up its watch before a plain MULTI.
+func TestKnownIssueTaskEndsTheWatchOfAnotherOnItsConnection(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.NewContext(t)
+	client, shared := cluster.NewClient(), watchOnLeader(ctx, t, cluster, "balance")
+	cluster.Must(shared.Do(ctx, "UNWATCH").Err()) // The second task ends its own work.
+	cluster.Must(client.Set(ctx, "balance", "acknowledged", 0).Err())
+	clustertest.WaitUntil(t, func() error {
+		_, err := shared.TxPipelined(ctx, func(queue redis.Pipeliner) error { return queue.Set(ctx, "balance", "stale", 0).Err() })
+		if errors.Is(err, redis.TxFailedErr) {
+			return nil
+		}
+		return err
+	})
+	value, err := client.Get(ctx, "balance").Result()
+	cluster.Must(err)
+	var violation error
+	if value != "acknowledged" {
+		violation = fmt.Errorf("the first task's EXEC has overwritten the watched key with %q", value)
+	}
+	testkit.ExpectFailure(t, violation, `with "stale"$`)
 }

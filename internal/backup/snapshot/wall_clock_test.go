@@ -1,10 +1,12 @@
 package snapshot
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 func TestWallClockSelectsTheCorrectTime(t *testing.T) {
@@ -50,4 +52,15 @@ func TestSoleClockProvesOnlyTheMonotonicTimeSinceTheLastCut(t *testing.T) {
 			t.Fatalf("after %v, Wall = %v and MaxWallLead = %v, expected %v and %v", elapsed, actual.Wall, actual.MaxWallLead, now, lead)
 		}
 	}
+}
+
+// A correct local clock beside a peer that is 30 s behind gives the same readings.
+func TestKnownIssueCoordinatorFollowsItsFastClockBesideOneOtherVoter(t *testing.T) {
+	now := time.Unix(2e9, 0)
+	clock, localTime := wallClock{recordedTime: now.Add(-time.Second)}, now.Add(30*time.Second)
+	var violation error
+	if selected := clock.selectTime(catalog.Clock{Wall: localTime}, timeBounds{earliest: now, latest: localTime}); !selected.Wall.Equal(now) {
+		violation = fmt.Errorf("the time of a cut is off by %v", selected.Wall.Sub(now))
+	}
+	testkit.ExpectFailure(t, violation, "^the time of a cut is off by 30s$")
 }

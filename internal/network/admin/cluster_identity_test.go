@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
@@ -57,4 +59,16 @@ func TestAddressOutsideTheClusterIsDetected(t *testing.T) {
 	if newTestClient(t, ClientOptions{ClusterID: "production"}, production, fresh).CheckAddressesHaveJoined(t.Context()) == nil {
 		t.Error("a server without a cluster counts as joined")
 	}
+}
+
+// The silent address looks like a frozen node of the cluster that answers, which must not block its commands.
+func TestKnownIssueCommandUsesTheOnlyClusterThatAnswers(t *testing.T) {
+	frozenProduction := listenOnLoopback(t)
+	t.Cleanup(func() { _ = frozenProduction.Close() })
+	client := newTestClient(t, ClientOptions{}, frozenProduction.Addr().String(), startClusterMember(t, func() string { return "drill" }))
+	var violation error
+	if response, err := postClusterID.Call(t.Context(), client, Empty{}); err == nil {
+		violation = fmt.Errorf("the command has run in cluster %s", response)
+	}
+	testkit.ExpectFailure(t, violation, "^the command has run in cluster drill$")
 }

@@ -36,7 +36,7 @@ func newRestoreCommand() *cobra.Command {
 @TIME for the newest recovery point at or before an RFC 3339 time. scheduled@TIME is the snapshot
 that was scheduled for exactly that time.
 
-The nodes read the repository, verify the snapshot and stage it beside the live data. Only then
+The nodes verify what they read of the snapshot, and stage it beside the live data. Only then
 are clients refused (LOADING), the replaced contents snapshotted, and all shards switched at once.
 After any failure or Ctrl-C before the switch, the cluster keeps its previous contents.`,
 		Example: `  stillpoint restore latest --repository /mnt/backups --admin 127.0.0.1:7002

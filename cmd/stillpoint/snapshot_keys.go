@@ -14,7 +14,7 @@ import (
 func addNodeKeyFlags(command *cobra.Command, files *repository.KeyFiles) {
 	flags := command.Flags()
 	flags.StringVar(&files.SigningKeyFile, "signing-key-file", "", "`file` with the Ed25519 key that signs snapshots; give it to every node")
-	flags.StringSliceVar(&files.IdentityFiles, "identity-file", nil, "`file` with age secret keys, needed only to restore encrypted snapshots (repeatable)")
+	flags.StringSliceVar(&files.IdentityFiles, "identity-file", nil, "`file` with age secret keys, needed only to restore or recover shards from encrypted cuts (repeatable)")
 	flags.StringSliceVar(&files.PublicKeyFiles, "public-key", nil, "read and restore only snapshots signed by this node's key or a key in this `file` (repeatable)")
 }
 

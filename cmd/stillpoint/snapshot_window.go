@@ -17,8 +17,8 @@ func newSnapshotWindowCommand() *cobra.Command {
 		Use:   "window",
 		Short: "Show the period that the recovery points cover",
 		Long: `Show the cut times of the oldest and the newest restorable recovery point, and the gaps between
-them. A time inside a gap selects the start of that gap. Points that the scrub has found damaged are left
-out too, but a time among them selects a damaged point, whose restore fails. The exit status is 1 if there
+them. A restore refuses a time inside a gap; other commands read the start of the gap, unless its end is nearer.
+Points that the scrub has found damaged are left out too, and a restore refuses them. The exit status is 1 if there
 is neither an intact recovery point nor a PARTIAL cut.
 
 No time selects the points that were made while a restore was replacing the data. Each such period is shown

@@ -152,7 +152,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 			return
 		}
 	}
-	if slices.ContainsFunc(request.Watches, func(watched Watch) bool { return watched.group != request.Group }) {
+	if slices.ContainsFunc(request.Watches, func(watched Watch) bool { return s.isWatchLost(watched, request.Group) }) {
 		request.finish(ErrWatchFailed)
 		return
 	}

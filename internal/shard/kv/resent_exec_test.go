@@ -406,3 +406,13 @@ func TestReplicasAgreeOnRandomWatchCommands(t *testing.T) {
 	}
 	p.expectNothingPending()
 }
+
+func TestWatchOfAnEarlierTermDoesNotUseTheWatchThatHasItsSequence(t *testing.T) {
+	runWithWatch(t, false, map[string]func(*testHost, []Watch){"loaded from a cut": func(h *testHost, watches []Watch) {
+		earlier := watches[0]
+		earlier.term--
+		h.expectExec(ErrWatchFailed, "other", []Watch{earlier}, writeA)
+		h.Unwatch([]Watch{earlier})
+		h.expectExec(nil, "app", watches, writeA)
+	}})
+}

@@ -12,6 +12,8 @@ import (
 type Watch struct {
 	group    base.GroupID
 	sequence uint64
+	// term is that of the WATCH. A shard that is loaded from a cut gives out its sequences again.
+	term     uint64
 	keys     [][]byte
 	hasOwner bool
 }
@@ -21,7 +23,7 @@ type WatchOwner struct{ User string }
 
 // WithoutKeys returns a small reference that serves only to release the watch.
 func (w Watch) WithoutKeys() Watch {
-	return Watch{group: w.group, sequence: w.sequence, hasOwner: w.hasOwner}
+	return Watch{group: w.group, sequence: w.sequence, term: w.term, hasOwner: w.hasOwner}
 }
 
 // AddWatch starts watching keys, which it copies. The result can be passed to one Request, and must then be
@@ -57,5 +59,21 @@ func (s *Service) AddWatch(group base.GroupID, keys [][]byte, owner *WatchOwner)
 	if errors.Is(err, multiraft.ErrUnknown) {
 		err = multiraft.ErrNotProposed // A watch changes no key, so a retry is safe.
 	}
-	return Watch{group: group, sequence: result.Number, keys: watched.keys, hasOwner: owner != nil}, cmp.Or(err, ConvertStatus(result.Status))
+	return Watch{group: group, sequence: result.Number, term: term, keys: watched.keys, hasOwner: owner != nil}, cmp.Or(err, ConvertStatus(result.Status))
+}
+
+// isWatchLost reports whether w cannot guard a command that this node now proposes to group.
+func (s *Service) isWatchLost(w Watch, group base.GroupID) bool {
+	_, term, err := s.getServingShard(group)
+	return w.group != group || err == nil && term != w.term
+}
+
+// isWatchReplaced reports whether the sequence of w now belongs to another watch on this node.
+func (s *Service) isWatchReplaced(w Watch) bool {
+	local := s.getShard(w.group)
+	if local == nil {
+		return false
+	}
+	stored := local.watches.find(w.sequence)
+	return stored != nil && stored.term != w.term
 }

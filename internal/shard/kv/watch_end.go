@@ -39,7 +39,9 @@ func (m *Machine) failWatch(sequence uint64, identity *execIdentity) {
 // Unwatch releases watches without waiting.
 func (s *Service) Unwatch(watches []Watch) {
 	for _, released := range watches {
-		s.releaseWatch(released.group, released.sequence)
+		if !s.isWatchReplaced(released) {
+			s.releaseWatch(released.group, released.sequence)
+		}
 	}
 }
 
@@ -53,7 +55,7 @@ func (s *Service) releaseWatch(group base.GroupID, sequence uint64) {
 func (s *Service) EndExec(request *Request) {
 	remaining := slices.DeleteFunc(slices.Clone(request.Watches), func(own Watch) bool {
 		local := s.getShard(own.group)
-		return local != nil && local.watches.find(own.sequence) == nil
+		return local != nil && local.watches.find(own.sequence) == nil || s.isWatchReplaced(own)
 	})
 	if len(remaining) == 0 || !hasWrite(request.Operations) {
 		s.Unwatch(remaining)

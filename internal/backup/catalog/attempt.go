@@ -159,7 +159,7 @@ func (r *attemptRunner) recordAttempt() {
 	})
 	c.Attempts = append(c.Attempts, attempt)
 	for index := range c.Requests {
-		if request := &c.Requests[index]; request.State == StateRunning {
+		if request := &c.Requests[index]; r.canServeRequest(*request) {
 			request.LastNumber = attempt.Number
 			if request.FirstNumber == 0 {
 				request.FirstNumber = attempt.Number

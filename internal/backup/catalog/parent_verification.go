@@ -51,7 +51,10 @@ func (m *Manager) RecordParentVerification(now Clock, generation base.Generation
 
 // isWaitingForParent reports whether no attempt may start before RecordParentVerification.
 func (r *attemptRunner) isWaitingForParent() bool {
-	return r.catalog.HasUnverifiedParent() && !slices.ContainsFunc(r.catalog.Requests, func(request Request) bool {
-		return request.State == StateRunning && strings.HasPrefix(request.ID, SafetyRequestPrefix)
-	})
+	return r.catalog.HasUnverifiedParent() && !slices.ContainsFunc(r.catalog.Requests, r.canServeRequest)
+}
+
+// canServeRequest reports whether an attempt that starts now may answer request.
+func (r *attemptRunner) canServeRequest(request Request) bool {
+	return request.State == StateRunning && (!r.catalog.HasUnverifiedParent() || strings.HasPrefix(request.ID, SafetyRequestPrefix))
 }

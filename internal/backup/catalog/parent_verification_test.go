@@ -54,6 +54,24 @@ func TestSafetySnapshotDoesNotWaitForTheVerificationOfAParent(t *testing.T) {
 	}
 }
 
+func TestSafetySnapshotOnAnUnverifiedParentAnswersNoOtherRequest(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
+	c.restoreWithoutVerification(c.takeSnapshot())
+	c.run(c.manager.Submit(c.now, "waiting", 1))
+	c.run(c.manager.Submit(c.now, SafetyRequestPrefix+"undo", 0))
+	c.runFor(2 * time.Second)
+	safety := c.manager.GetOutcome(c.now, SafetyRequestPrefix+"undo")
+	if state := c.manager.GetOutcome(c.now, "waiting").State; state != StateRunning || safety.State != StateComplete {
+		t.Fatalf("state = %s and safety state = %s, expected %s and %s", state, safety.State, StateRunning, StateComplete)
+	}
+	c.run(c.manager.RecordParentVerification(c.now, c.generation, false), nil)
+	c.runFor(5 * time.Second)
+	if outcome := c.manager.GetOutcome(c.now, "waiting"); outcome.State != StateComplete || outcome.ID == safety.ID || c.getNewestParent() != nil {
+		t.Errorf("outcome = %+v with the parent %v, expected a later snapshot without a parent", outcome, c.getNewestParent())
+	}
+}
+
 func TestSafetySnapshotEndsAtTheFirstFailureOfTheRepository(t *testing.T) {
 	c := newTestCluster(t)
 	c.runFor(10 * time.Second)

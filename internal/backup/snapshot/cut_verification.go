@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,9 @@ const (
 	PointVerification = "snapshot.verification"
 
 	verificationRetryInterval = time.Second
+	// parentProgressTimeout is how long the reads of a parent may fail without progress, while the repository answers
+	// other reads. The shards then upload new bases.
+	parentProgressTimeout = 30 * time.Second
 	// recordReadTimeout bounds the coordinator's read of a manifest, or of the next part of its tables.
 	recordReadTimeout = time.Minute
 	// The nodes' pacers alone limit a verification. A node that reads less than minVerifiedBytesPerSecond gets no further batch.
@@ -34,7 +38,9 @@ const (
 
 // verifiedPieces has the pieces that were read intact since a restore began. Its cuts share most of theirs.
 type verifiedPieces struct {
-	// permit allows one verification at a time, and guards the other fields.
+	// progressTime is the monotonic time at which the last piece was read intact.
+	progressTime atomic.Int64
+	// permit allows one verification at a time, and guards the fields below.
 	permit *semaphore.Weighted
 	// location is the repository in which the pieces were read.
 	location string
@@ -77,9 +83,11 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 	var intactKeys []pieceKey
 	checker := c.newPieceChecker(&header, true)
 	checker.batch.BytesPerSecond, checker.scrubBytesPerSecond = maxVerifiedBytesPerSecond, minVerifiedBytesPerSecond
+	checker.hasNoTryLimit = true
 	checker.onChecked = func(piece *repository.Piece, reason string) {
 		if reason == "" {
 			intactKeys = append(intactKeys, computePieceKey(piece))
+			verified.progressTime.Store(int64(c.getMonotonicTime()))
 		} else {
 			damage.addPack(piece.Pack, reason)
 		}
@@ -121,7 +129,7 @@ func (c *coordinator) verifyParents() {
 	}
 }
 
-// verifyParent records a verdict, unless a read fails or the parent is no longer the next to verify.
+// verifyParent records a verdict, unless the parent is no longer the next to verify.
 func (c *coordinator) verifyParent(parent repository.Manifest, generation base.Generation) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -132,21 +140,51 @@ func (c *coordinator) verifyParent(parent repository.Manifest, generation base.G
 			return nextGeneration != generation
 		})
 	}()
-	err := c.verifyCut(ctx, c.verified.Load(), parent)
-	isDamaged := repository.IsDamage(err)
-	if isDamaged {
+	err := c.waitForParentVerdict(ctx, parent)
+	if repository.IsDamage(err) {
 		c.damagedParent.Store(&damagedParent{parent.ID, err})
 		c.config.Logger.Error("the source of a restore is damaged, and no cut will build on it", "snapshot", parent.ID, "error", err)
+	} else if err != nil && ctx.Err() != nil {
+		return
+	} else if err != nil {
+		c.config.Logger.Error("the source of a restore is unreadable, and no cut will build on it", "snapshot", parent.ID, "error", err)
 	}
-	if err == nil || isDamaged {
-		_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			return c.manager.RecordParentVerification(now, generation, !isDamaged), nil
-		})
-	}
+	isIntact := err == nil
+	_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return c.manager.RecordParentVerification(now, generation, isIntact), nil
+	})
 	if err != nil && ctx.Err() == nil {
+		c.logFailure("cannot record the verification of the restored cut", err)
+		_ = syncutil.Sleep(ctx, verificationRetryInterval)
+	}
+}
+
+// waitForParentVerdict repeats verifyCut until it has a verdict, ctx ends or parentProgressTimeout expires. An outage of the whole
+// repository restarts that timeout, because new bases would not help.
+func (c *coordinator) waitForParentVerdict(ctx context.Context, parent repository.Manifest) error {
+	for startTime := c.getMonotonicTime(); ; {
+		verified := c.verified.Load()
+		err := c.verifyCut(ctx, verified, parent)
+		if err == nil || repository.IsDamage(err) || ctx.Err() != nil {
+			return err
+		}
+		startTime = max(startTime, time.Duration(verified.progressTime.Load()))
+		if !c.isRepositoryReadable(ctx) {
+			startTime = c.getMonotonicTime()
+		} else if c.getMonotonicTime()-startTime >= parentProgressTimeout {
+			return fmt.Errorf("no piece could be read for %v: %w", parentProgressTimeout, err)
+		}
 		c.logFailure("cannot read the restored cut, so no later cut can build on it yet", err)
 		_ = syncutil.Sleep(ctx, verificationRetryInterval)
 	}
+}
+
+func (c *coordinator) isRepositoryReadable(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	header := c.getHeader()
+	store, err := c.openRepository(ctx, header.Repository)
+	return err == nil && store.CheckSequence(ctx, header.Series, header.Head.Number) == nil
 }
 
 // The remaining methods work only on the coordinator.

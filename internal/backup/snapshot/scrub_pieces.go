@@ -152,6 +152,8 @@ type pieceChecker struct {
 	scrubBytesPerSecond int64
 	idleNodes           chan base.NodeID
 	calls               sync.WaitGroup
+	// hasNoTryLimit makes the coordinator repeat a failed urgent batch with all the retries of the driver.
+	hasNoTryLimit bool
 	// onChecked, unless nil, receives each piece that was read, with its damage or "". It runs with mutex held.
 	onChecked func(piece *repository.Piece, damage string)
 
@@ -272,6 +274,11 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 			defer func() { p.idleNodes <- node }()
 		} else {
 			damages, err = c.callScrubbingNode(ctx, c.member.id, request, timeout) // The node gets no further batch in this pass.
+		}
+		if err != nil && p.hasNoTryLimit && ctx.Err() == nil {
+			readContext, cancel := context.WithTimeout(ctx, timeout)
+			damages, err = c.readPieces(readContext, request, true)
+			cancel()
 		}
 		if err == nil {
 			err = c.confirmDamages(ctx, request, damages, timeout)

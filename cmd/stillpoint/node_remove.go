@@ -20,7 +20,7 @@ directory and, unless another node uses it, its certificate.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	connection := addAdminFlags(command)
-	command.Flags().BoolVar(&request.IsForced, "force", false, "accept that one zone then holds the majority of each shard")
+	command.Flags().BoolVar(&request.IsForced, "force", false, "accept that one zone then holds the majority of each shard, or that a lost node may have kept data that a restore replaced")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request, subject, err := buildNodeRequest(request, arguments)
 		if err != nil {

@@ -72,7 +72,9 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 	placement.PlanMoves(editor, conditions)
 	m.loadBalancer.PlanMoves(editor, conditions, observed.GetLoad(), elapsed)
 	for _, node := range slices.Clone(editor.Nodes) {
-		if node.Mode.IsLeaving() && len(editor.ListNodeGroups(node.ID)) == 0 {
+		// A restore can switch after the removal has begun. Kept replicas do not move.
+		mayKeepData := node.Mode == topology.ModeRemoving && !node.IsDown && system.HasKeptGenerations(editor.Topology)
+		if node.Mode.IsLeaving() && !mayKeepData && len(editor.ListNodeGroups(node.ID)) == 0 {
 			editor.RemoveNode(node.ID)
 			removed = append(removed, node)
 		}

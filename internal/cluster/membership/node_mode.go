@@ -24,7 +24,7 @@ func (c *Controller) SetNodeMode(ctx context.Context, request NodeRequest, mode 
 				err = validateNodeMode(editor.Topology, nodes, mode, request.IsForced)
 			}
 			if err == nil && !request.IsForced {
-				refusal = checkDrain(c.monitor.ObserveForStatus(editor.Topology), editor.Topology, nodes, mode)
+				refusal = cmp.Or(checkKeptData(editor.Topology, nodes, mode), checkDrain(c.monitor.ObserveForStatus(editor.Topology), editor.Topology, nodes, mode))
 			}
 			if err != nil || refusal != nil {
 				return false, err
@@ -130,6 +130,17 @@ func costsZoneIndependence(current *topology.Topology, source base.NodeID) bool 
 		}
 	}
 	return false
+}
+
+// checkKeptData fails if the removal of the nodes ids would begin while they may keep the last copy of replaced data.
+func checkKeptData(current *topology.Topology, ids []base.NodeID, mode topology.Mode) error {
+	for _, id := range ids {
+		if mode == topology.ModeRemoving && !current.GetNode(id).Mode.IsLeaving() && system.HasKeptGenerations(current) {
+			return system.NewInvalidRequestError("node %d may keep the last copy of data that a restore has replaced; wait until `stillpoint restore history` "+
+				"shows no safety snapshot as being verified, or give --force if the node is lost", id)
+		}
+	}
+	return nil
 }
 
 // checkDrain fails if a group would lose its majority once the nodes ids are drained and stopped. Other

@@ -136,7 +136,12 @@ func (c testCluster) newAdminClient(nodes ...*devcluster.Node) *admin.Client {
 
 func (c testCluster) startRestore(snapshotID string) restore.Operation {
 	c.t.Helper()
-	operation, err := restore.Start(clustertest.NewContext(c.t), c.newAdminClient(), restore.Request{SnapshotID: snapshotID, Replace: true})
+	return c.startRestoreRequest(restore.Request{SnapshotID: snapshotID, Replace: true})
+}
+
+func (c testCluster) startRestoreRequest(request restore.Request) restore.Operation {
+	c.t.Helper()
+	operation, err := restore.Start(clustertest.NewContext(c.t), c.newAdminClient(), request)
 	c.Must(err)
 	return operation
 }
@@ -151,9 +156,9 @@ func (c testCluster) waitForState(operation restore.Operation, expected restore.
 }
 
 // blockAt makes node stop at a fault point, and returns a function that waits until it is there.
-func (c testCluster) blockAt(node *devcluster.Node, point fault.Point) (waitUntilBlocked func()) {
+func (c testCluster) blockAt(node *devcluster.Node, point fault.Point, otherPoints ...fault.Point) (waitUntilBlocked func()) {
 	point.Action = fault.ActionSleep
-	c.SetFaultPoints(node, point)
+	c.SetFaultPoints(node, append(otherPoints, point)...)
 	client := c.newAdminClient(node)
 	return func() {
 		c.t.Helper()

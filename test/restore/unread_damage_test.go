@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,6 +123,21 @@ func TestCutsWaitForTheFullReadOfARestoredCutAndDoNotShareItsDamage(t *testing.T
 	cluster.expectRefusal("FAILED", id, "--replace")
 }
 
+func TestShardsUploadNewBasesIfARestoredCutStaysUnreadable(t *testing.T) {
+	cluster, _, id := startWithCheckpoints(t, 1, 1)
+	cluster.setVerificationFault(true)
+	cluster.mustRestore(id, "--replace", "--safety-snapshot", "never")
+	laterID := cluster.MustCreateSnapshot().ID
+	store, err := repository.Open(t.Context(), cluster.Repository, repository.Options{})
+	cluster.Must(err)
+	defer func() { _ = store.Close() }()
+	manifest, err := store.ReadManifest(t.Context(), laterID)
+	cluster.Must(err)
+	if count := cluster.MustVerifySnapshot(laterID).KeyCount; count != 4 || manifest.Parent != nil {
+		t.Errorf("key count = %d and parent = %v, expected 4 and no parent", count, manifest.Parent)
+	}
+}
+
 func TestDamageThatAStagingNodeWorksAroundReachesTheCatalog(t *testing.T) {
 	cluster, baseID, _ := startWithCheckpoints(t, 3, 2)
 	// Only the last replica has a checkpoint from before the increment. It can also copy the shard from the first.
@@ -147,7 +163,11 @@ func TestDamageThatAStagingNodeWorksAroundReachesTheCatalog(t *testing.T) {
 	path := filepath.Join(cluster.Repository, increment.GetPath())
 	cluster.Must(errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, increment.Size), 0o600)))
 	cluster.setVerificationFault(true)
-	cluster.expectRefusal("keeps its previous contents", id, "--replace")
+	// A node that has no intact copy to fall back on names the pack itself.
+	_, err = cluster.runRestore(id, "--replace")
+	if message := fmt.Sprint(err); !strings.Contains(message, "snapshot is FAILED, because the scrub has found damage") && !strings.Contains(message, increment.GetPath()) {
+		t.Fatalf("restore = %v, expected a refusal because of the damage in %s", err, increment.GetPath())
+	}
 	cluster.waitUntilUnlisted(id)
 }
 
@@ -205,4 +225,27 @@ func TestReplacedDataIsUploadedAgainIfItsSafetySnapshotIsDamaged(t *testing.T) {
 	}
 	cluster.expectKeys(liveValue)
 	cluster.expectLargeValues(16)
+}
+
+func TestKeptReplicasOfFollowersReplaceThoseOfAnIdleLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 3)
+	cluster.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
+	emptyID := cluster.MustCreateSnapshot().ID
+	cluster.writeLargeValues(4)
+	basePath := cluster.findLargestPack(cluster.MustCreateSnapshot().ID)
+	cluster.setVerificationFault(true)
+	operation := cluster.mustRestore(emptyID, "--replace")
+	flipBit(basePath)
+	clustertest.WaitUntil(t, func() error {
+		if paths := cluster.listKeptDirectories(); len(paths) != 3 {
+			return fmt.Errorf("kept directories = %v, expected 3", paths)
+		}
+		return nil
+	})
+	cluster.Must(os.RemoveAll(filepath.Dir(cluster.listKeptDirectories()[0])))
+	cluster.setVerificationFault(false)
+	if salvage := cluster.waitForRelease(operation.ID).Salvage; salvage.Repository == "" || salvage.StaleShardCount+salvage.MissingShardCount > 0 {
+		t.Errorf("salvage = %+v, expected a complete copy of every shard", salvage)
+	}
 }

@@ -20,7 +20,9 @@ import (
 
 const (
 	// keptGenerationsKey holds a list of KeptGeneration, oldest first. It needs base.FeatureRestoreChecks.
-	keptGenerationsKey = system.SharedPrefix + "restore-kept-generations"
+	keptGenerationsKey = system.KeptGenerationsKey
+	// fenceRepetitionTimeout bounds repeatFences, during which clients are refused.
+	fenceRepetitionTimeout = time.Second
 	// The delay after a failed verification or copy doubles up to maxVerificationRetryDelay.
 	maxVerificationRetryDelay = time.Minute
 )
@@ -46,6 +48,13 @@ func findKeptGeneration(current *topology.Topology, generation base.Generation) 
 		return kept[index], true, err
 	}
 	return KeptGeneration{}, false, err
+}
+
+// repeatFences makes the followers apply the fence, so that their kept replicas are known to be complete. A follower
+// learns that an entry is committed from the next entry, and a fenced shard has no other.
+func (c *Coordinator) repeatFences(ctx context.Context, operation Operation, generation base.Generation) {
+	request := ShardQueryRequest{Generation: generation, Epoch: operation.ID, Action: actionRepeatFence}
+	c.queryShards(ctx, request, fenceRepetitionTimeout, (*shardQueryResult).isEveryShardSeen)
 }
 
 // releaseKeptGenerations erases this node's copies of the replaced generations that current does not list.

@@ -138,12 +138,15 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if operation.needsSafetySnapshot() || operation.needsSalvage() {
 			operation.State = StateSafetySnapshot
 		}
+		if operation.needsSafetySnapshot() && c.canKeepReplacedData() {
+			c.repeatFences(ctx, *operation, planned.ReplacedGeneration)
+		}
 
 	case StateSafetySnapshot:
 		if operation.needsSalvage() {
 			operation.Salvage, err = c.salvageUntilStable(ctx, *operation, planned)
 		} else {
-			operation.SafetySnapshotID, err = takeSnapshot(ctx, *operation, "fenced", c.Snapshots.CreateSafetySnapshot)
+			operation.SafetySnapshotID, err = c.takeSafetySnapshot(ctx, *operation)
 		}
 		if err != nil {
 			return err
@@ -217,6 +220,9 @@ func (c *Coordinator) prepareSafetySnapshot(ctx context.Context, operation Opera
 	} else {
 		err = wrapSafetyError(c.Snapshots.CheckUploads(ctx))
 	}
+	if err == nil && !c.canKeepReplacedData() {
+		err = wrapSafetyError(c.Snapshots.VerifyLatestCut(ctx)) // It reads the uploads since the start of staging.
+	}
 	if err != nil {
 		return err
 	}
@@ -270,7 +276,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 	if err != nil {
 		return err
 	}
-	next.KeepsReplacedData = next.SafetySnapshotID != "" && c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks)
+	next.KeepsReplacedData = next.SafetySnapshotID != "" && c.canKeepReplacedData()
 	if err := c.checkSource(ctx, next.Plan); err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ const (
 	actionPing
 	// actionListWatches needs base.FeatureExecDigests, and a shard that is fenced.
 	actionListWatches shardQueryAction = 16
+	// actionRepeatFence logs the fence again. It needs base.FeatureRestoreChecks.
+	actionRepeatFence shardQueryAction = 17
 )
 
 // ShardQueryRequest asks a node to act on the shards that it leads. A shard query repeats it on every node
@@ -218,6 +220,9 @@ func (c *Core) applyAction(request ShardQueryRequest, replica multiraft.ReplicaS
 		return c.fenceShard(replica.Group, request.Epoch)
 	case actionUnfence:
 		return false, c.unfenceShard(replica.Group, request.Epoch)
+	case actionRepeatFence:
+		_, err := c.Store.Execute(replica.Group, kv.EncodeFenceCommand(request.Epoch))
+		return false, err
 	case actionListWatches:
 		return false, nil
 	case actionInspect, actionPing:

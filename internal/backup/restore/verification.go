@@ -32,7 +32,11 @@ func (c *Coordinator) startVerification(ctx context.Context, operation Operation
 		if operation.Request.DryRun {
 			return
 		}
-		_ = c.Snapshots.WaitForParents(deadline) // Later cuts wait for the verdict.
+		parentContext := deadline // Later cuts wait for the verdict.
+		if operation.needsSafetySnapshot() && !c.canKeepReplacedData() {
+			parentContext = ctx
+		}
+		_ = c.Snapshots.WaitForParents(parentContext)
 		if operation.needsSafetySnapshot() {
 			started.latestCutErr = c.Snapshots.VerifyLatestCut(ctx)
 		}
@@ -43,7 +47,7 @@ func (c *Coordinator) startVerification(ctx context.Context, operation Operation
 // waitForVerification reports whether the chains on which the safety snapshot would build are damaged. It waits for the
 // whole read unless the restore is meant to be fast, and the nodes can keep the replaced data until later.
 func (c *Coordinator) waitForVerification(ctx context.Context, operation Operation, started *verification) (hasDamagedChains bool, err error) {
-	canKeepReplacedData := c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks)
+	canKeepReplacedData := c.canKeepReplacedData()
 	if canKeepReplacedData && operation.CheckpointReplicaCount > 0 {
 		_ = c.Wait(started.deadline, started.done)
 		started.cancel()
@@ -58,4 +62,21 @@ func (c *Coordinator) waitForVerification(ctx context.Context, operation Operati
 		return false, wrapSafetyError(started.latestCutErr)
 	}
 	return false, nil
+}
+
+func (c *Coordinator) canKeepReplacedData() bool {
+	return c.term.GetTopology().ClusterVersion.Supports(base.FeatureRestoreChecks)
+}
+
+// takeSafetySnapshot also reads the snapshot in full if the switch will erase the replaced data. Clients are refused
+// meanwhile, but the pieces that this coordinator has verified during staging are not read again.
+func (c *Coordinator) takeSafetySnapshot(ctx context.Context, operation Operation) (string, error) {
+	id, err := takeSnapshot(ctx, operation, "fenced", c.Snapshots.CreateSafetySnapshot)
+	if err != nil || c.canKeepReplacedData() {
+		return id, err
+	}
+	if err := c.Snapshots.VerifySafetySnapshot(ctx, id); err != nil {
+		return "", wrapSafetyError(err)
+	}
+	return id, nil
 }

@@ -8,4 +8,4 @@
 `status --check`, PARTIAL cuts, overwritten objects, two admin routes, the readers of 0.2, the memory of the sizing examples, and `stillpoint_disk_nearly_full`.
 Where the product misses the stronger statement, that statement stays, and the README lists the fault.
 
-**Test.** `TestReference` keeps the help texts and docs/cli.md equal. The other pages have none.
+**Test.** `TestReferenceMatchesTheHelpTexts` keeps the help texts and docs/cli.md equal. The other pages have none.

@@ -50,16 +50,14 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 	if plan.after, err = after.newShardPlan(ctx, slots, options.IncludesIDs); err != nil {
 		return plan, err
 	}
+	if options.RequiresAllIDs && plan.hasRetiredLaterIDs() && before.Manifest.IsOfCluster(after.Manifest.GetSeries()) {
+		return plan, ErrIDsExpired
+	}
 	if before.Manifest.Generation != after.Manifest.Generation {
 		err = plan.narrowAcrossRestores(ctx, slots, options.IncludesIDs)
 		return plan, err
 	}
 	older, newer := plan.before, plan.after
-	// A shard closes only a bucket that has an id.
-	hasRetiredLaterIDs := newer.state.Header.HasIDs && newer.state.Header.GetOldestBucket() > older.state.Header.OpenBucket
-	if options.RequiresAllIDs && hasRetiredLaterIDs && before.Manifest.IsOfCluster(after.Manifest.GetSeries()) {
-		return plan, ErrIDsExpired
-	}
 	// No piece records that a bucket of ids was retired.
 	if options.IncludesIDs && plan.after.state.Header.GetOldestBucket() < plan.before.state.Header.GetOldestBucket() {
 		return plan, nil
@@ -78,6 +76,21 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 		}
 	}
 	return plan, nil
+}
+
+// hasRetiredLaterIDs reports whether c.after has retired a bucket that was open after the cut of c.before. A shard closes
+// only a bucket that has an id.
+func (c comparisonPlan) hasRetiredLaterIDs() bool {
+	header, before := &c.after.state.Header, &c.before.snapshot.Manifest
+	if !header.HasIDs || header.GetOldestBucket() <= c.before.state.Header.OpenBucket {
+		return false
+	}
+	if before.Generation == c.after.snapshot.Manifest.Generation {
+		return true
+	}
+	// A restore may bring higher buckets, whose times it sets to 0. A bucket that is opened later is numbered by the Unix time.
+	hasRestoredBucket := header.OpenedMillis == 0 || len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis == 0
+	return !hasRestoredBucket && int64(header.GetOldestBucket()) > before.CutTime.Unix()
 }
 
 // narrowToIncrements restricts two plans, in either order, to the pieces between their cuts. It reports whether that is possible.

@@ -3,8 +3,10 @@ package contents
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -46,6 +48,33 @@ func TestFeedRefusesCutsBetweenWhichIDsMayHaveBeenRetired(t *testing.T) {
 	}
 	mustSucceed(t, WriteFeedLines(t.Context(), first, second, ChangeOptions{RequiresAllIDs: true}, &output))
 	mustSucceed(t, WriteFeedLines(t.Context(), first, third, ChangeOptions{}, &output))
+}
+
+func TestFeedRefusesACutThatHasRetiredIDsFromAfterARestore(t *testing.T) {
+	cutTime := time.Now()
+	earlier, later := record.Bucket(cutTime.Unix()-10), record.Bucket(cutTime.Unix()+10)
+	for name, test := range map[string]struct {
+		buckets  record.Buckets
+		expected error
+	}{
+		"only later buckets":       {record.Buckets{OpenBucket: later + 1, OpenedMillis: 9000, ClosedBuckets: []record.ClosedBucket{{Bucket: later, ClosedMillis: 9000}}}, ErrIDsExpired},
+		"only a later open bucket": {record.Buckets{OpenBucket: later, OpenedMillis: 9000}, ErrIDsExpired},
+		"restored bucket is live":  {record.Buckets{OpenBucket: later, OpenedMillis: 9000, ClosedBuckets: []record.ClosedBucket{{Bucket: earlier, ClosedMillis: 9000}}}, nil},
+		"later cut is restored":    {record.Buckets{OpenBucket: later}, nil},
+		"later cut has aged":       {record.Buckets{OpenBucket: later + 2, OpenedMillis: 9000, ClosedBuckets: []record.ClosedBucket{{Bucket: later}, {Bucket: later + 1, ClosedMillis: 9000}}}, nil},
+	} {
+		source := createRepository(t)
+		builder := contentstest.NewBuilder(t, source, "cluster1", 1)
+		builder.CutTime = cutTime
+		before := publishID(t, source, builder, 3, "first")
+		builder.Generation, builder.CutTime = 2, cutTime.Add(time.Minute)
+		builder.ResetChains()
+		builder.SetRecord(record.AppendKey(nil, 0, record.KindHeader, nil), record.AppendHeader(nil, record.Header{HasIDs: true, Buckets: test.buckets}))
+		after := mustOpen(t, source, builder.Publish())
+		if err := WriteFeedLines(t.Context(), before, after, ChangeOptions{RequiresAllIDs: true}, io.Discard); !errors.Is(err, test.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
+		}
+	}
 }
 
 // The rolled-back shard differs from the last cut only as that of TestFeedListsAnIDInABucketThatARollbackHasReopened does.

@@ -58,7 +58,11 @@ func (r repeatedLoss) setFaultPoints(points ...fault.Point) {
 }
 
 // restartFromCopies returns once the redo of the copies has ended.
-func (r repeatedLoss) restartFromCopies() {
+func (r repeatedLoss) restartFromCopies() { r.restartFromCopiesWithAcceptance(false) }
+
+// restartFromCopiesWithAcceptance also runs --accept-partial if mayNeedAcceptance is set and the cluster asks for it. It does
+// if no round has recorded the total of a restored PARTIAL cut yet.
+func (r repeatedLoss) restartFromCopiesWithAcceptance(mayNeedAcceptance bool) {
 	nodes := r.listRunningNodes()
 	r.KillNodes()
 	for _, node := range nodes {
@@ -72,7 +76,7 @@ func (r repeatedLoss) restartFromCopies() {
 	client := r.NewClient()
 	clustertest.WaitUntil(r.t, func() error {
 		err := client.Exists(r.t.Context(), r.healthyTag).Err()
-		if err != nil && strings.Contains(err.Error(), "--accept-partial") { // No round had recorded the total of a restored cut yet.
+		if mayNeedAcceptance && err != nil && strings.Contains(err.Error(), "--accept-partial") {
 			r.MustRunAdmin("shard", "recover", "--accept-partial")
 		}
 		return err
@@ -204,7 +208,7 @@ func TestRestoreOfAnEarlierPartialCutReplacesTheListOfALaterRecovery(t *testing.
 	if output := string(r.MustRunAdmin("shard", "recover", "--last-report")); !strings.Contains(output, "A restore has replaced") {
 		t.Errorf("the report does not mention the restore:\n%s", output)
 	}
-	r.restartFromCopies()
+	r.restartFromCopiesWithAcceptance(true)
 	r.expectListed("second", false)
 	if report := mustReadLastReport(t, r.Cluster); report.EarlierUnlistedUntil.IsZero() {
 		t.Errorf("report = %+v, expected earlier_unlisted_until for the transaction of the restored cut", report)

@@ -260,6 +260,9 @@ func (m *Manager) OnExpiredFound(now Clock, find FindExpired, oldestNumber uint6
 		return m.advance()
 	}
 	m.cleanup.raiseOldestNumber(find, oldestNumber)
+	if m.config.GetCluster().MayLackStatements { // The holds and the retention may be outdated.
+		return m.advance()
+	}
 	expiredIDs := c.SelectExpired(c.Settings.Retention)
 	m.deleteSnapshots(expiredIDs[:min(len(expiredIDs), max(MaxDeletionCount/2-len(c.Deletions), 0))], "", RetentionReason)
 	return m.advance()
@@ -276,7 +279,7 @@ func (m *Manager) ExpirePoints(now Clock, find FindExpired, oldestNumber uint64)
 func (d *deleter) raiseOldestNumber(find FindExpired, oldestNumber uint64) {
 	c := &d.catalog
 	isPointHeld := slices.ContainsFunc(c.Holds, func(hold Hold) bool { return c.findSnapshotIndex(hold.ID) < 0 })
-	isSearchCurrent := find.Target == c.GetTarget() && !find.Before.After(d.planExpiry(d.now).Before)
+	isSearchCurrent := !d.config.GetCluster().MayLackStatements && find.Target == c.GetTarget() && !find.Before.After(d.planExpiry(d.now).Before)
 	if isSearchCurrent && oldestNumber > max(c.Window.OldestNumber, 1) && !isPointHeld {
 		c.Window.OldestNumber = oldestNumber
 		d.markChanged()

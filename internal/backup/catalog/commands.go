@@ -79,6 +79,9 @@ func (m *Manager) AddEvent(now Clock, event repository.Event) []Action {
 // Delete decides to delete those of ids that are snapshots, none of which may have a hold. It requests a
 // collection even if there are none. The work is finished when the header lists none of them and needs no collection.
 func (m *Manager) Delete(now Clock, ids []string, user, reason string) ([]Action, error) {
+	if m.config.GetCluster().MayLackStatements {
+		return nil, fmt.Errorf("the re-formed system group has not read the holds in the repository yet: %w", ErrConflict)
+	}
 	if count := len(m.catalog.Deletions) + len(ids); count > MaxDeletionCount {
 		return nil, fmt.Errorf("%d snapshots would wait for deletion, the limit is %d: %w", count, MaxDeletionCount, ErrConflict)
 	}

@@ -33,10 +33,11 @@ type testCluster struct {
 	exportError func(base.NodeID) error
 	holdTimes   []time.Duration
 
-	generation  base.Generation
-	isReplacing bool
-	epochs      []uint64
-	workload    workloadModel
+	generation        base.Generation
+	isReplacing       bool
+	mayLackStatements bool
+	epochs            []uint64
+	workload          workloadModel
 	// earlierTerms and lostEntryCount describe the log of every shard, whose current term follows those terms.
 	earlierTerms   []base.TermEnd
 	lostEntryCount uint64
@@ -83,7 +84,7 @@ func (c *testCluster) replaceManagerWith(intercept func(Action) bool) {
 		GetCluster: func() Cluster {
 			nodes := []base.NodeID{1, 2, 3, 4, 5, 6}
 			return Cluster{Generation: c.generation, ShardCount: testNodeCount, Candidates: nodes, KnownLeaders: nodes, IsReplacing: c.isReplacing, Epochs: slices.Clone(c.epochs),
-				ListReplicas: func(base.ShardID) []base.NodeID { return nodes }}
+				MayLackStatements: c.mayLackStatements, ListReplicas: func(base.ShardID) []base.NodeID { return nodes }}
 		},
 	}, c.stored, c.now)
 	c.run(c.manager.Tick(c.now), nil)

@@ -15,7 +15,10 @@ func (m *Manager) AdoptStatements(now Clock, history repository.History) []Actio
 	if head.ClusterID != c.Series || head.Number <= c.Head.Number || head.IsRetired || c.Upgrade != nil {
 		return nil
 	}
-	if c.Decision != nil && !areDeletionsRecorded(c.Decision.DeletedIDs, history.Events) {
+	// A deletion that history lacks was decided without the holds in history.
+	if slices.ContainsFunc(c.Deletions, func(deletion Deletion) bool {
+		return !deletion.IsPublished && !isDeletionRecorded(deletion.ID, history.Events)
+	}) {
 		return nil
 	}
 	const reason = "the system group was re-formed"
@@ -41,11 +44,9 @@ func (m *Manager) AdoptStatements(now Clock, history repository.History) []Actio
 	return m.advance()
 }
 
-func areDeletionsRecorded(ids []string, events []repository.Event) bool {
-	return !slices.ContainsFunc(ids, func(id string) bool {
-		return !slices.ContainsFunc(events, func(event repository.Event) bool {
-			return event.Kind == repository.EventDeletion && event.Snapshot.ID == id
-		})
+func isDeletionRecorded(id string, events []repository.Event) bool {
+	return slices.ContainsFunc(events, func(event repository.Event) bool {
+		return event.Kind == repository.EventDeletion && event.Snapshot.ID == id
 	})
 }
 

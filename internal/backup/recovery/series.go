@@ -229,8 +229,9 @@ func (b *backupSeries) readRestoredGeneration(ctx context.Context) (generation b
 	return generation, nil
 }
 
-// adoptStatements lets the catalog continue its series, unless a copy of the cluster may have written the statements that it lacks.
-func (s *Service) adoptStatements(ctx context.Context, coordinator *cluster.Coordinator, series *backupSeries) error {
+// adoptStatements lets the catalog continue its series, unless a copy of the cluster may have written the statements that it lacks,
+// or the series may have data that the cluster lacks. hasCheckedPlan is that of adoptSettings.
+func (s *Service) adoptStatements(ctx context.Context, coordinator *cluster.Coordinator, series *backupSeries, hasCheckedPlan bool) error {
 	header, err := s.Snapshots.GetCatalogHeader(ctx)
 	if err != nil || series.id != header.Series || series.ambiguity != nil || series.hasConcurrentSeries || series.head.Number <= header.Head.Number {
 		return err
@@ -246,6 +247,15 @@ func (s *Service) adoptStatements(ctx context.Context, coordinator *cluster.Coor
 	history, err := series.source.ReadHistory(ctx, series.id)
 	if err != nil {
 		return err
+	}
+	// The leaders are read first, because an unchecked recovery is recorded before its shards have any.
+	hasLeaders := hasAllShardLeaders(coordinator)
+	if !continuesHistory(coordinator.GetTopology(), history) {
+		s.Logger.Warn("the recovered data may be older than the newest cut, so the re-formed system group starts a new series", "series", series.id)
+		return nil
+	}
+	if !hasLeaders && !hasCheckedPlan {
+		return errLeaderlessShards
 	}
 	// The lost coordinator may have stopped within its last statement.
 	if err := errors.Join(append(history.Problems, series.source.FinishStatement(ctx, history))...); err != nil {

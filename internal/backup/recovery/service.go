@@ -321,7 +321,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		err = request.checkPlan(planned.RecoveryPlan)
 	}
 	if err == nil && !request.IgnoresRepository {
-		if err = s.adoptSettings(ctx, coordinator, request.SourceCluster); errors.Is(err, errUnsignedRecipients) {
+		if err = s.adoptSettings(ctx, coordinator, request.SourceCluster, true); errors.Is(err, errUnsignedRecipients) {
 			err = nil // That stops only the cuts.
 		}
 	}

@@ -23,7 +23,13 @@ func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coo
 		s.requestCheck() // It may also lack the result of a checksum round.
 	}
 	for delay := pollInterval; ; delay = min(2*delay, 5*time.Second) {
-		err := s.adoptSettings(ctx, coordinator, "")
+		err := s.adoptSettings(ctx, coordinator, "", false)
+		if errors.Is(err, errLeaderlessShards) {
+			if waitForShardLeaders(ctx, coordinator) != nil {
+				return
+			}
+			continue
+		}
 		if err == nil || syncutil.Sleep(ctx, delay) != nil {
 			return
 		}
@@ -37,8 +43,9 @@ func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coo
 }
 
 // adoptSettings gives a re-formed system group the changes of keys, schedule and retention, the pause of writes, the mark
-// of cuts, and the snapshots and holds that it has missed. sourceCluster is that of Options.
-func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string) error {
+// of cuts, and the snapshots and holds that it has missed. sourceCluster is that of Options. hasCheckedPlan is set if
+// the caller re-forms the lost shards by a plan that was compared with the newest cut.
+func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string, hasCheckedPlan bool) error {
 	if !coordinator.MayLackSettings() && sourceCluster == "" {
 		return nil
 	}
@@ -71,7 +78,7 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 		err = s.Snapshots.AdoptSettings(ctx, recorded)
 	}
 	if err == nil && isWhole && coordinator.MayLackSettings() {
-		err = s.adoptStatements(ctx, coordinator, series)
+		err = s.adoptStatements(ctx, coordinator, series, hasCheckedPlan)
 	}
 	if err != nil {
 		return err

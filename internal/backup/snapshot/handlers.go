@@ -155,6 +155,10 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 	if change.CheckpointWindow != nil && !c.system.GetTopology().ClusterVersion.Supports(base.FeatureCheckpoints) {
 		return catalog.Settings{}, admin.Errorf(admin.ErrConflict, "checkpoint_window needs `stillpoint upgrade finalize`, before which the nodes keep no checkpoints")
 	}
+	// The policy has one change time, so a change of any field would override all that the system group has missed.
+	if change.hasPolicyField() && c.system.MayLackSettings() {
+		return catalog.Settings{}, admin.Errorf(admin.ErrConflict, "the re-formed system group has not read the schedule and the retention in the repository yet; see `stillpoint shard recover --last-report` and the coordinator's log")
+	}
 	if change.Repository != nil {
 		previous := c.getHeader().Settings
 		settings := previous
@@ -188,6 +192,11 @@ func (c *coordinator) isChangeRecorded(change SettingsChange) bool {
 	change.CheckpointWindow = nil
 	isPolicy := func(event repository.Event) bool { return event.Kind == repository.EventPolicy }
 	return change == SettingsChange{} || !slices.ContainsFunc(listUnpublishedEvents(new(c.getHeader())), isPolicy)
+}
+
+// hasPolicyField reports whether c sets a field of catalog.Policy.
+func (c *SettingsChange) hasPolicyField() bool {
+	return cmp.Or(c.Interval, c.RecoveryInterval, c.RecoveryWindow) != nil || cmp.Or(c.KeepLast, c.KeepHourly, c.KeepDaily, c.KeepMonthly) != nil
 }
 
 func (c *SettingsChange) apply(settings *catalog.Settings) {

@@ -154,7 +154,7 @@ func (c *combinations) runCombinedRound(faultNames []string) *workload {
 	defer c.reportViolations(w.record)
 	c.startRetention()
 	c.runRound(w, faultNames, func(name string, status clusterStatus) { c.injectWithActivities(w, name, status) }, func(reportedStates map[string]string) {
-		c.checkKeyHistory(w)
+		c.checkKeyHistory(w, faultNames)
 		c.checkStoredCuts(w.record)
 		c.retryAdmin("snapshot", "retention", "--keep-last", "0", "--recovery-window", "1d")
 		for _, point := range w.Points {

@@ -187,10 +187,15 @@ func (c *cluster) checkStoredCuts(r *record) {
 }
 
 // checkKeyHistory compares "snapshot changes" of an account and of a key that is often deleted with the last few points.
-func (c *cluster) checkKeyHistory(w *workload) {
+// faultNames has the faults of the round.
+func (c *cluster) checkKeyHistory(w *workload, faultNames []string) {
 	points := w.Points[max(0, len(w.Points)-6):]
 	if len(points) < 2 {
-		return // After a crash of all servers, the cuts pause for longer than the load of a short round lasts.
+		// After a crash of all servers, the cuts pause for longer than the load of a short round lasts.
+		if !slices.ContainsFunc(faultNames, func(name string) bool { return strings.HasSuffix(name, "-all") }) {
+			w.addViolation("key-history", "the round has %d recovery points, expected at least 2", len(points))
+		}
+		return
 	}
 	first, last := points[0].Statement, points[len(points)-1].Statement
 	if first.ClusterID != last.ClusterID || slices.ContainsFunc(points, snapshot.isOnlySnapshot) || points[0].End-points[0].Start != 2**clockError {

@@ -130,7 +130,7 @@ func (m *Member) Listen(peers *transport.Transport) {
 	m.joiner.Listen()
 	m.gossiper.Listen()
 	m.guard.Listen()
-	health.Listen(peers, selectTermPart(m, func(c *Coordinator) *health.Monitor { return c.Monitor }))
+	health.Listen(m.Node, selectTermPart(m, func(c *Coordinator) *health.Monitor { return c.Monitor }))
 	m.reformer.Listen()
 	incarnation.Listen(m.Node)
 	membership.Listen(peers, selectTermPart(m, func(c *Coordinator) *membership.Controller { return c.controller }))

@@ -48,6 +48,16 @@ func TestAcceptedCopiesKeepTheirDecisionsAcrossRestarts(t *testing.T) {
 
 func TestNodesThatJoinedAfterTheCopiesStopBeforeThoseServe(t *testing.T) {
 	t.Parallel()
+	checkRollbackBesideLaterNodes(t, true)
+}
+
+func TestNodesThatJoinedAfterTheCopiesExposeARollbackWithoutTheRepository(t *testing.T) {
+	t.Parallel()
+	checkRollbackBesideLaterNodes(t, false)
+}
+
+// checkRollbackBesideLaterNodes hides the repository until the rolled-back disks wait, unless hasRepository is set.
+func checkRollbackBesideLaterNodes(t *testing.T, hasRepository bool) {
 	r := startWithOldKeys(t)
 	originals := slices.Clone(r.Nodes())
 	r.KillNodes()
@@ -64,9 +74,15 @@ func TestNodesThatJoinedAfterTheCopiesStopBeforeThoseServe(t *testing.T) {
 		node.ExpectExit()
 	}
 	restoreVolumes()
+	if !hasRepository {
+		r.Must(os.Rename(r.Repository, r.Repository+"-hidden"))
+	}
 	startNodes(r.Cluster, originals...)
 	for _, node := range originals {
 		waitForLog(t, node, "were rolled back together")
+	}
+	if !hasRepository {
+		r.Must(errors.Join(os.RemoveAll(r.Repository), os.Rename(r.Repository+"-hidden", r.Repository)))
 	}
 	r.startUntilServing(func() { r.acceptDisks(originals...) }, originals...)
 	for _, node := range later {

@@ -8,7 +8,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
-	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 // Monitor is the coordinator's view of the health of all nodes during one term.
@@ -34,9 +33,15 @@ func (r *Reporter) BeginTerm(term *system.Coordinator) *Monitor {
 	return &Monitor{Coordinator: term, prober: r.prober, received: r.received}
 }
 
-// Listen serves this package's calls on peers. getMonitor returns nil unless this node is the coordinator.
-func Listen(peers *transport.Transport, getMonitor func() *Monitor) {
-	pingMethod.Handle(peers, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
+// Listen serves this package's calls. getMonitor returns nil unless node is the coordinator.
+func Listen(node *system.Node, getMonitor func() *Monitor) {
+	peers := node.Transport
+	pingMethod.Handle(peers, func(context.Context, base.NodeID, struct{}) (struct{}, error) {
+		if node.StaysOut.Load() {
+			return struct{}{}, system.ErrStaysOut
+		}
+		return struct{}{}, nil
+	})
 	system.ServeRelay(peers, pingMethod)
 	system.HandleAsCoordinator(peers, getMonitor, reportMethod, (*Monitor).handleReport)
 	system.HandleAsCoordinator(peers, getMonitor, suspectMethod, (*Monitor).handleSuspect)

@@ -41,8 +41,8 @@ type addressBook struct {
 	*system.Node
 	// wasMoved is the result of isMoved for the cached topology.
 	wasMoved bool
-	// keepsTopology is set while the cluster continues from before a restore that this disk has.
-	keepsTopology atomic.Bool
+	// needsAnnouncement causes one more round of exchangeAddresses, which nodes of an abandoned history may need.
+	needsAnnouncement atomic.Bool
 	// refusal holds the error with which a server that was called by its address has excluded this node.
 	refusal atomic.Pointer[error]
 
@@ -143,6 +143,9 @@ func (b *addressBook) handleAnnouncement(ctx context.Context, from base.NodeID, 
 	case received[from] != b.resolveAddress(from) && !b.isOwnClusterAt(ctx, received[from]):
 		return nil, fmt.Errorf("no node of this cluster answers at %q, the address of node %d", received[from], from)
 	case slices.Contains(current.RemovedNodes, from):
+		pollContext, cancel := context.WithTimeout(ctx, system.CallTimeout/2)
+		defer cancel()
+		b.pollIfSeed(pollContext, received[from])
 		return nil, newRemovalError(current, from)
 	}
 	go b.verifyAddress(from, received[from])
@@ -200,7 +203,7 @@ func (b *addressBook) exchangeAddresses() {
 		b.announceAddress()
 	}
 	for round := 0; syncutil.Sleep(b.Context, system.RetryInterval+system.ComputeSpread(b.GetTopology())) == nil; round++ {
-		if b.IsRegistered.Load() && !b.isListed("") {
+		if !b.needsAnnouncement.Swap(false) && b.IsRegistered.Load() && !b.isListed("") {
 			return
 		}
 		if period := 1 + len(b.GetTopology().Nodes)/maxRefreshesPerRound; round%period == 0 {
@@ -237,7 +240,7 @@ func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) 
 	defer cancel()
 	received, err := addressMethod.CallAddress(ctx, b.Transport, address, announcements{b.GetID(): b.Config.Endpoint.PeerAddress})
 	if errors.Is(err, newExclusionError(b.GetID())) && b.isOwnClusterAt(b.Context, address) {
-		b.refusal.Store(&err)
+		b.handleRefusal(address, err)
 	}
 	var verifications sync.WaitGroup
 	for id, announced := range received {
@@ -248,13 +251,40 @@ func (b *addressBook) exchangeWith(address string, needed map[base.NodeID]bool) 
 	verifications.Wait()
 }
 
+// handleRefusal takes callErr, with which the server at address has excluded this node.
+func (b *addressBook) handleRefusal(address string, callErr error) {
+	version := findRemovalVersion(callErr)
+	if version == 0 && errors.Is(callErr, system.ErrRemoved) {
+		// The call fails if the removal has revoked the certificate of this node.
+		if other, err := membership.FetchPeerTopology(b.Context, b.Node, address); err == nil {
+			version = other.Version
+		}
+	}
+	if isAbandonedRemoval(b.GetTopology(), version) {
+		b.needsAnnouncement.Store(true) // That server polls this node in return, until it has the later topology.
+	} else {
+		b.refusal.Store(&callErr)
+	}
+}
+
+// pollIfSeed merges the topology of a removed node at one of the --join addresses, as refreshTopology does during a start.
+// It is the later one if the cluster has returned to copies from before the removal.
+func (b *addressBook) pollIfSeed(ctx context.Context, address string) {
+	isSeed := slices.ContainsFunc(b.Config.JoinAddresses, func(seed string) bool {
+		return seed == address || slices.Contains(b.Transport.ExpandAddress(ctx, seed), address)
+	})
+	if isSeed && !b.StaysOut.Load() {
+		_ = b.PollAddress(ctx, address) // The next announcement repeats it.
+	}
+}
+
 // refreshTopology asks one seed for the nodes that have joined, or registered new addresses, in this node's absence.
 func (b *addressBook) refreshTopology(attempt int) {
 	ctx, cancel := context.WithTimeout(b.Context, system.CallTimeout)
 	defer cancel()
 	seeds := b.Config.ListSeeds()
 	servers := b.Transport.ExpandAddress(ctx, seeds[attempt%len(seeds)])
-	if address := servers[attempt/len(seeds)%len(servers)]; !b.keepsTopology.Load() && b.isOwnClusterAt(ctx, address) {
+	if address := servers[attempt/len(seeds)%len(servers)]; !b.StaysOut.Load() && b.isOwnClusterAt(ctx, address) {
 		_ = b.PollAddress(ctx, address) // A later round repeats it.
 	}
 }

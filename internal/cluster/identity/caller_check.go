@@ -37,6 +37,9 @@ func (g *Guard) CheckCaller(caller transport.Caller) (base.NodeID, error) {
 		return 0, err
 	}
 	g.checker.laterNodes.recordCall(current, caller.Node)
+	if caller.Node > current.LastNodeID {
+		g.checker.startLaterWitnessQuery(caller)
+	}
 	// A caller that is about to be excluded may instead have just joined the accepted cluster.
 	if later := &g.checker.laterNodes; later.isExcluded(current, caller.Node) {
 		if _, wasAwaited := later.awaitedCallers.Load(caller); !wasAwaited {

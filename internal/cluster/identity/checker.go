@@ -48,6 +48,7 @@ type checker struct {
 	// copiedSequences holds what the log had seen of other nodes when it became a declared copy.
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
 	laterNodes      laterNodeTable
+	laterWitnesses  laterWitnessTable
 	// recordedNodes are those that the authors of the records have seen.
 	recordedNodes []base.NodeID
 	// waitErr describes the current wait.
@@ -68,6 +69,9 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	}
 	stored := c.claims.getClaims()
 	c.Host.AbandonSequences(stored.CopiedSequence)
+	if stored.AbandonedSequence != 0 {
+		c.addresses.needsAnnouncement.Store(true)
+	}
 	history := c.Host.GetHistory()
 	c.recorder.startSequence = history.Durable
 	c.openTime, c.start = time.Now(), newStart(disk{
@@ -142,7 +146,10 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 // executeActions returns the wait that ends the round, which is zero if the process is admitted.
 func (c *checker) executeActions(ctx context.Context) (wait, error) {
 	for {
-		var err error
+		err := c.applyLaterWitnesses()
+		if err != nil {
+			return wait{}, err
+		}
 		switch next := c.start.decide().(type) {
 		case readRecords:
 			err = c.readRecords(ctx, c.recorder.getStore(), next.nodes)
@@ -163,6 +170,9 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 				return next, nil
 			}
 		case admit:
+			if c.laterWitnesses.waitForQueries(ctx); c.start.isBeyondDisk(c.laterWitnesses.getSeenSequence()) {
+				continue
+			}
 			if nodes := c.stopLaterNodes(); len(nodes) > 0 {
 				return wait{reasonLaterNodes, nodes}, nil
 			}
@@ -304,7 +314,7 @@ func (c *checker) askWitnesses(ctx context.Context, timeout time.Duration) error
 	c.start.witnesses = asked
 	c.start.compareGenerations(cached, nodes, responses)
 	staysOut := c.start.findEarlierVoters().reason == reasonLaterGeneration
-	if c.addresses.keepsTopology.Store(staysOut); staysOut {
+	if c.StaysOut.Store(staysOut); staysOut {
 		return nil // The starting voters need this node's answers, so it must not stop.
 	}
 	// A divergence comes first: it forbids the quarantine that other errors cause, and the topology of

@@ -113,6 +113,7 @@ func (g *Guard) CheckDisk(ctx context.Context) error {
 	}
 	g.IsChecking.Store(false)
 	g.Routines.Go(g.checker.recorder.recordProgress)
+	g.Routines.Go(g.checker.watchLaterWitnesses)
 	g.Routines.Go(func() {
 		g.checker.watchLaterCopies(holders)
 		// An acceptance during the node's run must not apply to a later start.

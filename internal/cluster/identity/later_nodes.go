@@ -20,6 +20,9 @@ const (
 	laterRecordTimeout = 3 * absenceRecordInterval
 )
 
+// errJoinedLater accompanies the exclusion of a later node by an accepted disk.
+var errJoinedLater = base.NewError("joined_later", "the cluster has returned to disks from before this node joined")
+
 // laterNodeTable has the nodes that joined the cluster after the state of this disk. They can be the majority of a
 // shard, so they must stop before a rolled-back disk serves. It is safe for concurrent use.
 type laterNodeTable struct {

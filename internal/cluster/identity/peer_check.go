@@ -20,7 +20,9 @@ func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error
 	isRevoked := slices.Contains(current.RevokedCertificates, system.ComputeCertificateID(certificate))
 	g.checker.laterNodes.recordCall(current, node)
 	switch {
-	case slices.Contains(current.LostNodes, node), g.checker.laterNodes.isExcluded(current, node):
+	case g.checker.laterNodes.isExcluded(current, node):
+		return fmt.Errorf("%w, because %w: %w", newExclusionError(node), errJoinedLater, system.ErrLost)
+	case slices.Contains(current.LostNodes, node):
 		return fmt.Errorf("%w: %w", newExclusionError(node), system.ErrLost)
 	case isRevoked && slices.Contains(current.RemovedNodes, node):
 		return newRemovalError(current, node)

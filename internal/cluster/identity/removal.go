@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
@@ -17,13 +20,34 @@ import (
 // handedOverName is a file in the data directory of a removed node whose groups all continue without it.
 const handedOverName = "handed-over"
 
+// removalVersionPrefix precedes, in an error code, the topology version of the node that reports a removal.
+const removalVersionPrefix = "removed_in_version_"
+
 // newHandOverError tells a removed node that no group of generation needs its replicas.
 func newHandOverError(generation base.Generation) error {
 	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
 }
 
 func newRemovalError(current *topology.Topology, node base.NodeID) error {
-	return fmt.Errorf("%w, and %w: %w", newExclusionError(node), newHandOverError(current.Generation), system.ErrRemoved)
+	versionErr := base.NewError(fmt.Sprint(removalVersionPrefix, current.Version), fmt.Sprintf("in topology version %d", current.Version))
+	return fmt.Errorf("%w %w, and %w: %w", newExclusionError(node), versionErr, newHandOverError(current.Generation), system.ErrRemoved)
+}
+
+// findRemovalVersion returns the highest topology version of a newRemovalError in callErr. Release 0.3.0 states none, which gives 0.
+func findRemovalVersion(callErr error) (version uint64) {
+	for _, code := range transport.ListErrorCodes(callErr) {
+		if text, hasPrefix := strings.CutPrefix(code, removalVersionPrefix); hasPrefix {
+			stated, _ := strconv.ParseUint(text, 10, 64)
+			version = max(version, stated)
+		}
+	}
+	return version
+}
+
+// isAbandonedRemoval reports whether a removal in topology version, unless that is 0, belongs to a history that a start from
+// copies has replaced. Within one history, a removal follows each topology that lists the node.
+func isAbandonedRemoval(current *topology.Topology, version uint64) bool {
+	return version != 0 && version < current.Version
 }
 
 // CheckMembership returns an error unless current lists this node.
@@ -57,6 +81,13 @@ func (g *Guard) CheckRefusal(callErr error) error {
 	switch {
 	case callErr == nil || !errors.Is(callErr, newExclusionError(g.GetID())):
 		return nil
+	case errors.Is(callErr, errJoinedLater):
+		// A restarted node would call the accepted disks again, which wait until it is silent.
+		_ = g.RecordDivergence(fmt.Errorf("%w: %w", errJoinedLater, system.ErrLost)) // If the write fails, the next refusal repeats it.
+	case isAbandonedRemoval(g.GetTopology(), findRemovalVersion(callErr)):
+		if !errors.Is(callErr, system.ErrLost) {
+			return nil
+		}
 	case errors.Is(callErr, system.ErrRemoved):
 		return g.markAsRemoved(func(generation base.Generation) bool { return errors.Is(callErr, newHandOverError(generation)) })
 	}

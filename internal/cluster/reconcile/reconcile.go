@@ -283,8 +283,11 @@ func (r *Reconciler) installRecoveredState(group base.GroupID, shard *topology.S
 func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState) bool {
 	data, readErr := state.ReadTopology()
 	cached, err := system.DecodeTopology(data)
-	if readErr != nil || err != nil || cached.FindToken(state.Identity.Token) == nil {
+	if readErr != nil || err != nil || state.Identity.Token == "" {
 		return len(current.LostNodes) > 0 || current.Generation.IsRestored()
+	}
+	if cached.FindToken(state.Identity.Token) == nil {
+		return true // The node has saved the topology of a cluster that gave its id to another node.
 	}
 	id := cached.FindToken(state.Identity.Token).ID
 	// A cluster that was rolled back to before the node joined has not assigned its id, or has given it to another node.

@@ -17,6 +17,8 @@ var (
 	ErrRevoked = errors.New("`node remove` has revoked the certificate; issue one with a new key")
 	// ErrNotMember means that the cluster dropped this data directory's node while it was absent.
 	ErrNotMember = errors.New("the cluster no longer has this data directory's node")
+	// ErrStaysOut is the answer of a node whose Node.StaysOut is set.
+	ErrStaysOut = errors.New("the node takes no part, because its disk was copied after a restore that the cluster lacks")
 	// ErrCallerNotMember refuses a call from a server that has not joined.
 	ErrCallerNotMember = errors.New("the caller is not a member of the cluster")
 	// ErrNotInitialized means that this node has not joined a cluster.

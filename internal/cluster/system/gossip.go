@@ -102,6 +102,9 @@ func (g *Gossiper) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCur
 	if current == nil {
 		return pollResponse{}, ErrNotInitialized
 	}
+	if g.StaysOut.Load() {
+		return pollResponse{}, ErrStaysOut
+	}
 	if g.IsChecking.Load() {
 		return pollResponse{}, syncutil.Sleep(ctx, PollWait/4)
 	}

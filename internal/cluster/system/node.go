@@ -29,6 +29,9 @@ type Node struct {
 	Incarnation uint64
 	// IsChecking is set until the disk has passed its checks. Meanwhile the topology is not gossiped.
 	IsChecking atomic.Bool
+	// StaysOut is set while the cluster continues from before a restore that this disk has. The node then keeps its topology,
+	// and fails polls and pings, so that the cluster marks it as down.
+	StaysOut atomic.Bool
 	// HasCopiedDisk is set from a start on a disk that was copied, forked or accepted, until this node's first term as coordinator.
 	HasCopiedDisk atomic.Bool
 	// IsRegistered is set once a coordinator has accepted this process.

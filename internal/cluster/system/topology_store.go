@@ -110,7 +110,8 @@ func (s *topologyStore) SaveVersion(current *topology.Topology) error {
 	defer s.saveMutex.Unlock()
 	if saved := s.savedTopology; saved != nil {
 		isSaved := saved == current || saved.Version > current.Version
-		hasLeft := current.GetNode(s.GetID()) == nil
+		self, savedSelf := current.GetNode(s.GetID()), saved.GetNode(s.GetID())
+		hasLeft := self == nil || savedSelf != nil && savedSelf.Token != self.Token // A rolled-back cluster assigns the id again.
 		if isSaved || hasLeft {
 			return nil
 		}

@@ -51,7 +51,7 @@ type RemoteError struct {
 }
 
 func newRemoteError(err error) *RemoteError {
-	return &RemoteError{Message: err.Error(), Causes: listCauses(err)}
+	return &RemoteError{Message: err.Error(), Causes: listCauses(err, false)}
 }
 
 func (e *RemoteError) Error() string { return e.Message }
@@ -63,17 +63,24 @@ func (e *RemoteError) Is(target error) bool {
 	return isCoded && slices.Contains(e.Causes, coded.Code)
 }
 
-func listCauses(err error) (causes []string) {
+// ListErrorCodes returns the code of each base.CodedError that matches err, including those of a refused handshake.
+func ListErrorCodes(err error) []string { return listCauses(err, true) }
+
+func listCauses(err error, includesRefusals bool) (causes []string) {
 	switch wrapper := err.(type) { //nolint:errorlint // This walks the tree one level at a time.
 	case *base.CodedError:
 		causes = append(causes, wrapper.Code)
 	case *RemoteError:
 		causes = append(causes, wrapper.Causes...)
+	case refusalError:
+		if includesRefusals {
+			causes = append(causes, wrapper.cause.Causes...)
+		}
 	case interface{ Unwrap() error }:
-		causes = append(causes, listCauses(wrapper.Unwrap())...)
+		causes = append(causes, listCauses(wrapper.Unwrap(), includesRefusals)...)
 	case interface{ Unwrap() []error }:
 		for _, cause := range wrapper.Unwrap() {
-			causes = append(causes, listCauses(cause)...)
+			causes = append(causes, listCauses(cause, includesRefusals)...)
 		}
 	}
 	return causes

@@ -26,7 +26,7 @@ var receivedComplete, receivedChanges = receivedStates.WithLabelValues("complete
 type Request struct {
 	Group base.GroupID
 	From  base.NodeID
-	// LocalIndex is the applied index of an intact local state, or 0 if there is none.
+	// LocalIndex is the applied index of an intact local state whose last entry the sender has too, or 0.
 	LocalIndex uint64
 	// IsNeededForQuorum means that the group can commit nothing until this replica is current.
 	IsNeededForQuorum bool
@@ -54,7 +54,7 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	}
 	callContext, cancelCall := context.WithTimeout(ctx, chunkTimeout)
 	defer cancelCall()
-	size, err := estimateMethod.Call(callContext, s.Transport, request.From, selection{request.Group, request.LocalIndex})
+	size, err := estimateMethod.Call(callContext, s.Transport, request.From, estimateRequest{selection{request.Group, request.LocalIndex}, request.LocalIndex != 0})
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 
 // HasIntactReplica reports whether node answers that it could send the complete state of group.
 func (s *Service) HasIntactReplica(ctx context.Context, node base.NodeID, group base.GroupID) bool {
-	_, err := estimateMethod.Call(ctx, s.Transport, node, selection{Group: group})
+	_, err := estimateMethod.Call(ctx, s.Transport, node, estimateRequest{selection: selection{Group: group}})
 	return err == nil
 }
 

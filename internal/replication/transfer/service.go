@@ -21,7 +21,7 @@ import (
 
 const stateMethod = "transfer.state"
 
-var estimateMethod = transport.Method[selection, estimate]{Name: "transfer.estimate"}
+var estimateMethod = transport.Method[estimateRequest, estimate]{Name: "transfer.estimate"}
 
 // stateBytesMethod returns the stored size of a group without its changes. A peer of release 0.3.0 lacks it.
 var stateBytesMethod = transport.Method[base.GroupID, int64]{Name: "transfer.state_bytes"}
@@ -30,6 +30,22 @@ var stateBytesMethod = transport.Method[base.GroupID, int64]{Name: "transfer.sta
 type selection struct {
 	Group      base.GroupID
 	AfterIndex uint64
+}
+
+// estimateRequest is the selection that the receiver asks for.
+type estimateRequest struct {
+	selection
+	// IsHistoryChecked is set if the receiver has found its entry at AfterIndex in the sender's log. Release 0.3.0 neither
+	// sets it nor permits that check, so it never receives the field.
+	IsHistoryChecked bool `json:",omitempty"`
+}
+
+// getPermittedSelection returns the complete state for an unchecked AfterIndex, which may belong to another history.
+func (r estimateRequest) getPermittedSelection() selection {
+	if !r.IsHistoryChecked {
+		return selection{Group: r.Group}
+	}
+	return r.selection
 }
 
 // estimate has the selection that the sender can serve, and about its stored size.
@@ -72,8 +88,8 @@ type Service struct {
 func NewService(config Config, run func(peer base.NodeID, serve func(context.Context) error)) *Service {
 	s := &Service{Config: config, sending: newLimiter(config.Memory), receiving: newLimiter(config.Memory)}
 	s.reserveUsers, s.chains.chains = semaphore.NewWeighted(1), map[chainKey]chain{}
-	estimateMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, request selection) (estimate, error) {
-		return s.estimateState(request)
+	estimateMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, request estimateRequest) (estimate, error) {
+		return s.estimateState(request.getPermittedSelection())
 	})
 	stateBytesMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, group base.GroupID) (int64, error) {
 		return s.Engine.EstimateGroupBytes(group), nil

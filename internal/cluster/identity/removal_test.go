@@ -1,0 +1,85 @@
+package identity
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+func (s testServer) skipVersions(count uint64) {
+	editor := s.GetTopology().Edit()
+	editor.SkipVersions(count)
+	s.ResetTopology(editor.Topology)
+}
+
+func createDataDirectory(t *testing.T) *datadir.Directory {
+	directory, err := datadir.Lock(t.TempDir())
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = directory.Close() })
+	_, err = directory.LoadIdentity()
+	requireNoError(t, err)
+	return directory
+}
+
+func TestRemovalFromAnEarlierTopologyIsIgnored(t *testing.T) {
+	for name, newError := range map[string]func(*topology.Topology, base.NodeID) error{
+		"with version": newRemovalError,
+		"release 0.3.0": func(_ *topology.Topology, node base.NodeID) error {
+			return errors.Join(newExclusionError(node), system.ErrRemoved)
+		},
+	} {
+		for _, ownSkip := range []uint64{10, 1000} {
+			own, other := startTestServer(t, 1, 0, true), startTestServer(t, 2, 0, true)
+			own.skipVersions(ownSkip)
+			other.skipVersions(100)
+			addressMethod.Handle(other.Transport, func(_ context.Context, from base.NodeID, _ announcements) (announcements, error) {
+				return nil, newError(other.GetTopology(), from)
+			})
+			own.addresses.exchangeWith(other.address, nil)
+			if isRemoved := own.addresses.refusal.Load() != nil; isRemoved != (ownSkip < 100) {
+				t.Errorf("%s: version %d has removed a node at version %d: %t", name, other.GetTopology().Version, own.GetTopology().Version, isRemoved)
+			}
+		}
+	}
+}
+
+func TestRefusedHandshakeFromAnEarlierTopologyRemovesNoNode(t *testing.T) {
+	own := startTestServer(t, 1, 0, true)
+	abandoned := own.GetTopology()
+	own.skipVersions(1000)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	other := transport.New(listener, transport.Options{CheckPeer: func(node base.NodeID, _ *x509.Certificate) error { return newRemovalError(abandoned, node) }})
+	defer func() { _ = other.Close() }()
+	other.SetIdentity("cluster", 2)
+	_, callErr := processMethod.CallAddress(t.Context(), own.Transport, listener.Addr().String(), struct{}{})
+	if !errors.Is(callErr, system.ErrRemoved) || findRemovalVersion(callErr) != abandoned.Version {
+		t.Fatalf("call error = %v, expected a removal in version %d", callErr, abandoned.Version)
+	}
+	if err := own.CheckRefusal(callErr); err != nil {
+		t.Errorf("CheckRefusal = %v, expected nil", err)
+	}
+}
+
+func TestExcludedLaterNodeDoesNotStartAgain(t *testing.T) {
+	accepted := startTestServer(t, 1, 0, true)
+	accepted.checker.laterNodes.excludingVersion.Store(accepted.GetTopology().Version)
+	directory := createDataDirectory(t)
+	later := NewGuard(system.NewNode(system.Config{Directory: directory}, datadir.Identity{}, nil))
+	later.SetID(3)
+	later.ResetTopology(accepted.GetTopology())
+	if err := later.CheckRefusal(&transport.RemoteError{Causes: transport.ListErrorCodes(accepted.CheckPeer(3, nil))}); !errors.Is(err, system.ErrLost) {
+		t.Fatalf("CheckRefusal = %v, expected ErrLost", err)
+	}
+	if stored, err := directory.LoadIdentity(); err != nil || stored.Divergence == "" {
+		t.Errorf("stored identity = %+v with error %v, expected a divergence", stored, err)
+	}
+}

@@ -204,7 +204,7 @@ func (c *Client) TryAdmit(permit *Permit, write *Write) bool {
 		c.startWrite(now, w, write.Cost)
 	}
 	permit.client, permit.cost = c, write.Cost
-	permit.start(now)
+	permit.start(now, write.ByteCount)
 	return true
 }
 
@@ -242,7 +242,7 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 			return ErrOverloaded
 		}
 	}
-	permit.start(now)
+	permit.start(now, write.ByteCount)
 	return nil
 }
 

@@ -19,6 +19,8 @@ const (
 type Write struct {
 	// Cost is a result of ComputeWriteCost, or a sum of them.
 	Cost int
+	// ByteCount is the size of the arguments that Cost covers.
+	ByteCount int
 	// IsPlain means that the write is no TXN.
 	IsPlain bool
 	// NodeCount is the size of the cluster.
@@ -46,8 +48,10 @@ type Permit struct {
 	client            *Client
 	startTime         time.Duration
 	cost, windowCount int
-	isUnpipelined     bool
-	windows           [2*maxTargetCount + 1]*window
+	// byteCount is in the byteLimit of each window once isStarted is set.
+	byteCount                int
+	isStarted, isUnpipelined bool
+	windows                  [2*maxTargetCount + 1]*window
 }
 
 func (p *Permit) listWindows() []*window { return p.windows[:p.windowCount] }
@@ -66,7 +70,11 @@ func (p *Permit) sortWindows() {
 }
 
 // start follows the acquisition of all windows. The caller holds the mutex.
-func (p *Permit) start(now time.Duration) {
+func (p *Permit) start(now time.Duration, byteCount int) {
+	p.isStarted, p.byteCount = true, byteCount
+	for _, w := range p.listWindows() {
+		w.bytes.addWrite(p.cost, byteCount)
+	}
 	p.startTime, p.isUnpipelined = now, p.client.cost == p.cost
 	if p.isUnpipelined {
 		p.client.controller.unpipelinedCost += p.cost
@@ -119,8 +127,11 @@ func (p *Permit) release(now time.Duration) {
 	p.client.addCost(-p.cost)
 	for _, w := range p.listWindows() {
 		w.cost, w.writeCount = w.cost-p.cost, w.writeCount-1
+		if p.isStarted {
+			w.bytes.addWrite(-p.cost, -p.byteCount)
+		}
 		w.grantWaiters(now)
 	}
 	p.client.grantShare(now)
-	p.client = nil
+	p.client, p.isStarted = nil, false
 }

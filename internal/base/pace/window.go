@@ -35,6 +35,7 @@ const (
 // adjusts its limit until their delay is at a target, whatever the bottleneck is. It reads no clock.
 type window struct {
 	limit float64
+	bytes byteLimit
 	// rank is the position in the order of acquisition: shards, then peers, then the node.
 	rank int64
 	// isRemote means that another node serves the resource.
@@ -111,10 +112,11 @@ func (w *window) getLimit(now time.Duration) int {
 	if now < w.pauseEndTime {
 		return 0
 	}
+	limit := int(math.Ceil(min(w.limit, w.bytes.getCostLimit())))
 	if !w.isShared && w.writeCount > 0 && w.isStalled(now) {
-		return min(int(math.Ceil(w.limit)), stalledLimit)
+		return min(limit, stalledLimit)
 	}
-	return int(math.Ceil(w.limit))
+	return limit
 }
 
 func (w *window) isStalled(now time.Duration) bool {
@@ -192,7 +194,7 @@ func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	switch {
 	case w.limit < TransferCost && delay < targetDelay:
 		w.limit *= 2 - float64(delay)/float64(targetDelay)
-	case change > 0 && ended.hasDelayedWrite:
+	case change > 0 && ended.hasDelayedWrite && w.limit < w.bytes.getCostLimit():
 		w.limit += min(change, w.limit)
 	case change < 0 && (w.slowRoundCount >= slowRoundThreshold || ended.minDelay > targetDelay):
 		lowered := min(w.limit, float64(ended.maxCost)) + change

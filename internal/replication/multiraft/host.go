@@ -137,6 +137,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, h.log.Close())
 	}
+	h.core.limitAdmission(config.Pacer.GetAdmission())
 	return h, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // proposalQueue holds the proposals of one replica from submission to their outcome.
@@ -116,7 +117,16 @@ func (q *proposalQueue) proposeWaiting() {
 }
 
 func (q *proposalQueue) hasQueueSpace() bool {
-	return q.core.hasShare(q.proposedBytes, q.core.uncommittedBytes, q.core.QueueBytes*3/4) && q.backlog.hasApplySpace()
+	return q.core.hasShare(q.proposedBytes, q.core.uncommittedBytes, q.core.getMaxUncommittedBytes()) && q.backlog.hasApplySpace()
+}
+
+func (c *Core) getMaxUncommittedBytes() int64 { return c.QueueBytes * 3 / 4 }
+
+// limitAdmission keeps the admitted writes within hasQueueSpace, so that they wait in their connections and not until ProposeTimeout.
+// It leaves a third for the encoding, for the writes that pass a full window, and for the proposals of other nodes' transactions.
+func (c *Core) limitAdmission(admission *pace.AdmissionController) {
+	nodeBytes := c.getMaxUncommittedBytes() * 2 / 3
+	admission.SetQueueCapacity(nodeBytes/2, nodeBytes)
 }
 
 func (q *proposalQueue) addUncommitted(byteCount int64) {

@@ -29,10 +29,10 @@ type admissionState struct {
 	// client is nil until the first write. It has the share of user.
 	client *pace.Client
 	user   *auth.User
-	// groups have admitted a plain write of the submitter's batch. Later ones only add to unchargedCost,
-	// which the next admission includes.
-	groups        []base.GroupID
-	unchargedCost int
+	// groups have admitted a plain write of the submitter's batch. Later ones only add to unchargedCost
+	// and unchargedBytes, which the next admission includes.
+	groups                        []base.GroupID
+	unchargedCost, unchargedBytes int
 	// hasCredit is set from a wait for admission until the batch is submitted.
 	hasCredit bool
 	// hasWaited means that a write of the last socket read has waited for admission.
@@ -73,16 +73,18 @@ func (c *connection) admitWrite(call *call) error {
 	isGroupAdmitted := isPlain && slices.Contains(state.groups, call.request.Group)
 	if isGroupAdmitted && state.unchargedCost+cost < maxUnchargedCost {
 		state.unchargedCost += cost
+		state.unchargedBytes += call.getArgumentBytes()
 		return nil
 	}
 	write := c.server.describeWrite(call, cost+state.unchargedCost)
+	write.ByteCount += state.unchargedBytes
 	if !c.getAdmissionClient().TryAdmit(&call.permit, &write) {
 		if err := c.waitForAdmission(call, &write, cost); err != nil {
 			return err
 		}
 		isGroupAdmitted = false
 	}
-	state.unchargedCost = 0
+	state.unchargedCost, state.unchargedBytes = 0, 0
 	if isPlain && !isGroupAdmitted {
 		state.groups = append(state.groups, call.request.Group)
 	}
@@ -172,8 +174,10 @@ func (c *connection) advanceBacklogTime() {
 	}
 }
 
+func (c *call) getArgumentBytes() int { return c.byteCount - callOverheadBytes }
+
 func (c *call) computeWriteCost() int {
-	argumentBytes := c.byteCount - callOverheadBytes
+	argumentBytes := c.getArgumentBytes()
 	if c.kind == callTransaction {
 		return pace.ComputeWriteCost(max(len(c.transaction.Steps), pace.TransferCost), argumentBytes)
 	}
@@ -182,7 +186,7 @@ func (c *call) computeWriteCost() int {
 
 func (s *Server) describeWrite(call *call, cost int) pace.Write {
 	current := s.Membership.GetTopology()
-	write := pace.Write{Cost: cost, IsPlain: call.kind != callTransaction, NodeCount: len(current.Nodes)}
+	write := pace.Write{Cost: cost, ByteCount: call.getArgumentBytes(), IsPlain: call.kind != callTransaction, NodeCount: len(current.Nodes)}
 	if call.kind != callTransaction {
 		write.AddShard(call.request.Group.Shard(), 0)
 		return write

@@ -31,6 +31,7 @@ type modelWrite struct {
 // loadModel is an open loop of rate transfers in each millisecond, or a closed loop of concurrency transfers.
 type loadModel struct {
 	rate, concurrency, cost int
+	byteCount               int
 	isPlain                 bool
 	sockets                 []chan time.Time
 	sentCount, pendingCount int
@@ -95,7 +96,7 @@ func (n *nodeModel) readSocket(socket chan time.Time, client *Client, resource *
 	requestCount := 0
 	for arrivalTime := range socket {
 		requestCount++
-		next, write := &modelWrite{load: load, arrivalTime: arrivalTime}, Write{Cost: load.cost, IsPlain: load.isPlain, NodeCount: 3}
+		next, write := &modelWrite{load: load, arrivalTime: arrivalTime}, Write{Cost: load.cost, ByteCount: load.byteCount, IsPlain: load.isPlain, NodeCount: 3}
 		write.AddShard(base.ShardID(resource.firstShard+1+requestCount%resource.shardCount), resource.peer)
 		var err error
 		if !client.TryAdmit(&next.permit, &write) {

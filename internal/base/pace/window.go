@@ -112,7 +112,7 @@ func (w *window) getLimit(now time.Duration) int {
 	if now < w.pauseEndTime {
 		return 0
 	}
-	limit := int(math.Ceil(min(w.limit, w.bytes.getCostLimit())))
+	limit := int(math.Ceil(min(w.limit, w.bytes.getCostLimit(now))))
 	if !w.isShared && w.writeCount > 0 && w.isStalled(now) {
 		return min(limit, stalledLimit)
 	}
@@ -194,7 +194,7 @@ func (w *window) endRound(now, targetDelay time.Duration, allowed bounds) {
 	switch {
 	case w.limit < TransferCost && delay < targetDelay:
 		w.limit *= 2 - float64(delay)/float64(targetDelay)
-	case change > 0 && ended.hasDelayedWrite && w.limit < w.bytes.getCostLimit():
+	case change > 0 && ended.hasDelayedWrite && w.limit < w.bytes.getCostLimit(now):
 		w.limit += min(change, w.limit)
 	case change < 0 && (w.slowRoundCount >= slowRoundThreshold || ended.minDelay > targetDelay):
 		lowered := min(w.limit, float64(ended.maxCost)) + change

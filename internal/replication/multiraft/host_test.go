@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -43,6 +44,7 @@ type testNode struct {
 
 type testCluster struct {
 	t         *testing.T
+	pacer     *pace.Pacer
 	directory string
 	addresses sync.Map
 	nodes     map[base.NodeID]testNode
@@ -89,7 +91,7 @@ func (c *testCluster) startNode(id base.NodeID) *Host {
 		OpenStateMachine: func(base.GroupID, storage.Reader) (StateMachine, error) {
 			return cmp.Or[StateMachine](c.machine, counterMachine{}), nil
 		},
-		LogFileSystem: c.logFileSystem,
+		LogFileSystem: c.logFileSystem, Pacer: c.pacer,
 	})
 	must(c.t, err)
 	host.Start()

@@ -67,9 +67,8 @@ func TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds(t 
 	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
 		depth := DefaultLimits.MaxPipelineDepth
 		f.store.hold()
-		for _, prefix := range []string{"a", "e", "f"} {
-			f.startTransactions(prefix, burstLimit/3)
-		}
+		f.startTransactions("a", depth-1)
+		f.startTransactions("e", depth)
 		f.expectHeld(burstLimit - 1)
 		client := f.startTransactions("b", 2*depth)
 		time.Sleep(100 * time.Millisecond)
@@ -195,13 +194,19 @@ func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {
 }
 
 func TestHeavyTransactionsBeyondTheLimitOfAStalledNodeAreRefused(t *testing.T) {
+	t.Run("steps", func(t *testing.T) { expectExcessRefused(t, 49, "1") })
+	t.Run("bytes", func(t *testing.T) { expectExcessRefused(t, 1, strings.Repeat("x", 15<<10)) })
+}
+
+// expectExcessRefused requires that a transaction of keyCount keys with value weighs 16 transfers.
+func expectExcessRefused(t *testing.T, keyCount int, value string) {
 	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
-		const weight, keyCount = 16, 49
+		const weight = 16
 		count := burstLimit / weight * 5 / 16
 		f.store.hold()
-		f.startWideTransactions("a", count, keyCount, "1")
-		f.startWideTransactions("b", count, keyCount, "1")
-		excess := f.startWideTransactions("c", 3*count/2, keyCount, "1")
+		f.startWideTransactions("a", count, keyCount, value)
+		f.startWideTransactions("b", count, keyCount, value)
+		excess := f.startWideTransactions("c", 3*count/2, keyCount, value)
 		time.Sleep(2 * time.Second)
 		f.expectHeld(burstLimit / weight)
 		f.store.release()

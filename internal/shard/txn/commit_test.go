@@ -107,13 +107,21 @@ func TestFalseGuardTakesPrecedenceOverAnErrorOnAnEarlierShard(t *testing.T) {
 }
 
 func TestSuspectedParticipantGetsEarlyAnswers(t *testing.T) {
+	t.Run("killed", func(t *testing.T) { expectEarlyAnswers(t, false, 100*time.Millisecond) })
+	t.Run("frozen", func(t *testing.T) { expectEarlyAnswers(t, true, 200*time.Millisecond+TickInterval) })
+}
+
+func expectEarlyAnswers(t *testing.T, isFrozen bool, maxDelay time.Duration) {
 	for _, isLinear := range []bool{false, true} {
 		c := newTestCluster(t, 0, 4)
 		c.prefersLinear = isLinear
+		if isFrozen {
+			c.delaySuspicion(c.findNode([]byte("{d}")))
+		}
 		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
 		silent := c.findNode([]byte("c"))
 		silent.isSilent = true
-		c.expectReply(c.credit("{d}1", "a", "c"), 100*time.Millisecond, "", multiraft.ErrUnknown)
+		c.expectReply(c.credit("{d}1", "a", "c"), maxDelay, "", multiraft.ErrUnknown)
 		c.expectReply(c.credit("{d}2", "a", "c"), 0, "", multiraft.ErrNotProposed)
 		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
 		c.expectReply(c.credit("{d}3", "a", "b"), 0, "OK", nil)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -65,6 +66,14 @@ type pingingNode struct {
 	firstPollTimes map[base.NodeID]time.Duration
 }
 
+// delaySuspicion restarts the Core of node as a pingingNode.
+func (c *testCluster) delaySuspicion(node *testNode) pingingNode {
+	pinging := pingingNode{node, map[base.NodeID]time.Duration{}}
+	node.core = NewCore(node.id, pinging, testRetention)
+	node.machine.HandleEvents = node.core.HandleEvents
+	return pinging
+}
+
 func (n pingingNode) IsSuspected(node base.NodeID) bool {
 	if !n.testNode.IsSuspected(node) {
 		delete(n.firstPollTimes, node)
@@ -78,9 +87,7 @@ func (n pingingNode) IsSuspected(node base.NodeID) bool {
 func TestBriefStallOfAParticipantGivesNoUnknown(t *testing.T) {
 	const answerTimeout = 200*time.Millisecond + TickInterval
 	c := newTestCluster(t, 0, 4)
-	home, stalled := pingingNode{c.findNode([]byte("{d}")), map[base.NodeID]time.Duration{}}, c.findNode([]byte("a"))
-	home.core = NewCore(home.id, home, testRetention)
-	home.machine.HandleEvents = home.core.HandleEvents
+	home, stalled := c.delaySuspicion(c.findNode([]byte("{d}"))), c.findNode([]byte("a"))
 	for index, duration := range []time.Duration{160 * time.Millisecond, 700 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, answerTimeout, 160 * time.Millisecond} {
 		clear(home.firstPollTimes)
 		stalled.isSilent = true
@@ -95,4 +102,25 @@ func TestBriefStallOfAParticipantGivesNoUnknown(t *testing.T) {
 			c.expectReply(reply, 0, "OK", nil)
 		}
 	}
+}
+
+// A restart on saturated cores can stall another node for that long.
+func TestKnownIssueRepeatedStallOfAParticipantGivesUnknown(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.delaySuspicion(c.findNode([]byte("{d}")))
+	stalled := c.findNode([]byte("a"))
+	creditDuringStall := func(id string, duration time.Duration) *testReply {
+		stalled.isSilent = true
+		reply := c.credit(id, "{d}", "a")
+		c.runFor(duration)
+		stalled.isSilent = false
+		c.runFor(time.Second)
+		return reply
+	}
+	c.expectReply(creditDuringStall("{d}first", 4*suspicionDelay), 0, "OK", nil)
+	var violation error
+	if reply := creditDuringStall("{d}repeated", 700*time.Millisecond); reply.err != nil || reply.text != "OK" {
+		violation = fmt.Errorf("reply after a repeated stall = %q, %w, expected OK", reply.text, reply.err)
+	}
+	testkit.ExpectFailure(t, violation, multiraft.ErrUnknown.Error())
 }

@@ -35,6 +35,8 @@ type testCluster struct {
 	nodes   []*testNode
 	now     time.Duration
 	packets []func()
+	// redoPermit serializes concurrent calls. Unlike a mutex, it lets the clock of synctest advance.
+	redoPermit chan struct{}
 	// lookupDelay is the simulated time that each lookup takes.
 	lookupDelay time.Duration
 	// version is versionWithoutWriteSets by default.
@@ -73,7 +75,7 @@ type testNode struct {
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
-	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: make([]*testNode, len(shardTags))}
+	c := &testCluster{t: t, redoPermit: make(chan struct{}, 1), random: rand.New(rand.NewPCG(seed, 0)), nodes: make([]*testNode, len(shardTags))}
 	c.search, c.version = suspectSearch{c}, versionWithoutWriteSets
 	for index := range c.nodes {
 		c.startNode(base.NodeID(index+1), 1, nil)
@@ -244,6 +246,8 @@ func (c *testCluster) callRedo(ctx context.Context, _ base.NodeID, request redoR
 	if err := syncutil.Sleep(ctx, c.redoCallDelay); err != nil {
 		return redoResponse{}, err
 	}
+	c.redoPermit <- struct{}{}
+	defer func() { <-c.redoPermit }()
 	c.runFor(c.lookupDelay)
 	if c.remainingCallCount--; c.remainingCallCount == 0 {
 		request.Steps = request.Steps[:c.random.IntN(len(request.Steps)+1)]

@@ -24,6 +24,11 @@ func (t singleUpdateTerm) Update(update system.Update) error {
 	return t.memoryTerm.Update(update)
 }
 
+// foregroundScheduler starts no background task, because memoryTerm is not safe for concurrent use.
+type foregroundScheduler struct{ runtimeScheduler }
+
+func (foregroundScheduler) Go(func()) {}
+
 func TestCoordinatorContinuesARestoreAfterAMissedSwitch(t *testing.T) {
 	editor := topology.New("test", 1, "")
 	editor.SetShard(topology.SystemShard, &topology.Shard{})
@@ -32,7 +37,7 @@ func TestCoordinatorContinuesARestoreAfterAMissedSwitch(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	term := singleUpdateTerm{memoryTerm{editor: editor}, func() context.Context { return ctx }, cancel}
-	coordinator := NewCore(Environment{Scheduler: runtimeScheduler{}, Logger: slog.New(slog.DiscardHandler)}).GetCoordinator(term)
+	coordinator := NewCore(Environment{Scheduler: foregroundScheduler{}, Logger: slog.New(slog.DiscardHandler)}).GetCoordinator(term)
 	coordinator.Run()
 	if state, err := coordinator.loadState(); err != nil || state.getLast().State != StateStarting {
 		t.Errorf("state = %s and error = %v, expected state %s", state.getLast().State, err, StateStarting)

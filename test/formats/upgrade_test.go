@@ -14,7 +14,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/history"
@@ -90,15 +89,7 @@ func checkUpgrade(t *testing.T) {
 	outcomes, publicKey := expected.Outcomes, filepath.Join(crashDirectory, "signing.pub")
 
 	// The first snapshot may still hold the intents of the earlier release.
-	timeout := clustertest.Timeout
-	if strings.HasSuffix(t.Name(), "/0.2.1") { // After a crash of that release, backups first rule out a running original.
-		timeout += witness.LegacyObservationDuration
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
-	defer cancel()
-	created, err := cluster.CreateSnapshot(ctx)
-	mustSucceed(t, err)
-	first := created.ID
+	first := cluster.MustCreateSnapshot().ID
 	expectOutcomes(t, "the first snapshot", auditSnapshot(t, cluster, first), outcomes)
 	// No client resends yet, so only recovery can release the keys for a plain write.
 	client := cluster.NewClient()

@@ -9,3 +9,7 @@
 **Tests.** `TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong`. The sync was checked with a power loss of a loop device, and has no test in the project.
 
 **Faults of the first fix,** found by an independent model that read it. Only conflicts without `--overwrite` were looked up, so a repetition discarded deposits on repaired keys, and undid a later write that equalled the state of `--to`. The batches depended on the number of cores and on a low rate. The guards of `--overwrite` could exceed the size of a request (`TestRevertOverwritesValuesThatExceedOneRequest`).
+
+**Faults of the second fix,** found by another such model. A key whose own id had failed was reverted under a random one, which no repetition found; tries are now numbered (`TestRepeatedRevertRemembersAKeyThatNeededSeveralTries`). The id of a batch could expire before those of a later run, so `--overwrite` always reads those of the parts.
+
+**Cost.** The same revert cannot be redone within `--transaction-retention`. Choose another `--to`.

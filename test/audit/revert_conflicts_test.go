@@ -2,12 +2,13 @@ package audit
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ type revertFixture struct {
 	revert.Options
 	t      *testing.T
 	client *redis.ClusterClient
+	// raceCount is the number of writes of revertKeys before which it calls race, or 0 for one.
+	raceCount int64
 }
 
 func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture {
@@ -50,10 +53,14 @@ func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture 
 
 // revertKeys calls race between the first read and the first write.
 func (f *revertFixture) revertKeys(race func()) *revert.Result {
-	var once sync.Once
+	var writeCount atomic.Int64
 	reverter := batchclient.New(redis.ClusterOptions{Addrs: f.ListClientAddresses(), Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
 		connection, err := net.Dial(network, address)
-		return interceptedConnection{connection, func([]byte) { once.Do(race) }}, err
+		return interceptedConnection{connection, func([]byte) {
+			if writeCount.Add(1) <= max(f.raceCount, 1) {
+				race()
+			}
+		}}, err
 	}}, 1, "revert")
 	defer reverter.Close()
 	result, err := revert.RevertKeys(clustertest.NewContext(f.t), reverter, f.Options)
@@ -108,6 +115,16 @@ func TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong(t *testing.T) {
 	f.Overwrites, f.KeysPerSecond = true, 15
 	if result := f.revertKeys(func() {}); result.RevertedKeyCount != 1 || f.client.Get(t.Context(), "key:4").Val() != "later" {
 		t.Errorf("result with Overwrites and another rate = %+v, expected only key:3 to be reverted", result)
+	}
+}
+
+func TestRepeatedRevertRemembersAKeyThatNeededSeveralTries(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Overwrites, f.raceCount = true, 4
+	f.revertKeys(func() { f.client.Set(t.Context(), "key:0", rand.Text(), 0) })
+	f.Must(f.client.Set(t.Context(), "key:0", "deposit", 0).Err())
+	if result := f.revertKeys(func() {}); result.EarlierKeyCount != 1 || f.client.Get(t.Context(), "key:0").Val() != "deposit" {
+		t.Errorf("result = %+v, expected key:0 to keep its deposit", result)
 	}
 }
 

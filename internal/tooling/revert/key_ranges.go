@@ -13,6 +13,7 @@ import (
 // A key that was reverted and then written looks like one that was never reverted. So a TXN reverts a whole batch, or a
 // part that repeated halving gives, and its id follows from the two cuts and those keys. A later run finds the id again.
 // The id of a whole batch is used before that of any part, so a batch that no run has written costs one read.
+// An id is final after a failed guard, so each further try has the next number.
 
 // keyRange is a batch, or a part of it that repeated halving gives.
 type keyRange []*changedKey
@@ -53,34 +54,55 @@ type batch struct {
 	isIDUsed bool
 }
 
-func (p *pass) newRangeRequest(commandName string, keys keyRange, description string) *batchclient.Request {
+// rangeStatus is what the ids of a keyRange show.
+type rangeStatus struct {
+	// tryCount is the number of used ids, and so the number of the next.
+	tryCount    int
+	isCommitted bool
+}
+
+// newRangeRequest returns a command with the id of a try of keys. That id is random in a cluster that cannot look it up.
+func (p *pass) newRangeRequest(commandName string, keys keyRange, tryNumber int, description string) *batchclient.Request {
+	if !p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
+		return p.client.NewTransaction(keys[0].name, description)
+	}
 	hashed := []byte(p.From.Manifest.ID + " " + p.To.Manifest.ID)
 	for _, key := range keys {
 		hashed = base.AppendBytes(hashed, key.name)
 	}
-	return p.client.NewRequestWithID(commandName, keys[0].name, fmt.Sprintf("%.16x", sha256.Sum256(hashed)), description)
+	return p.client.NewRequestWithID(commandName, keys[0].name, fmt.Sprintf("%.16x:%d", sha256.Sum256(hashed), tryNumber), description)
 }
 
-// readStatuses returns the reply of TXNSTATUS for the id of each of ranges.
-func (p *pass) readStatuses(ctx context.Context, ranges []keyRange) ([]*batchclient.Request, error) {
-	requests := make([]*batchclient.Request, len(ranges))
-	for index, keys := range ranges {
-		requests[index] = p.newRangeRequest("txnstatus", keys, "read the status of an earlier run")
-	}
-	if !p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
-		for _, request := range requests {
-			request.Reply = "unsupported"
+// readStatuses reads the ids of each of ranges, up to the first that is unused.
+func (p *pass) readStatuses(ctx context.Context, ranges []keyRange) ([]rangeStatus, error) {
+	statuses := make([]rangeStatus, len(ranges))
+	for tryNumber := 0; p.ClusterVersion.Supports(base.FeatureTransactionStatus); tryNumber++ {
+		var requests []*batchclient.Request
+		var indexes []int
+		for index, keys := range ranges {
+			if statuses[index].tryCount == tryNumber {
+				requests, indexes = append(requests, p.newRangeRequest("txnstatus", keys, tryNumber, "read the status of an earlier run")), append(indexes, index)
+			}
 		}
-		return requests, nil
+		if err := p.client.SendRequests(ctx, requests); err != nil || len(requests) == 0 {
+			return statuses, err
+		}
+		for position, request := range requests {
+			if status := &statuses[indexes[position]]; request.Reply != nil {
+				status.tryCount, status.isCommitted = status.tryCount+1, status.isCommitted || request.Reply == "COMMITTED"
+			}
+		}
 	}
-	return requests, p.client.SendRequests(ctx, requests)
+	return statuses, nil
 }
 
 // findEarlierReverts sets changedKey.wasReverted and keys.isIDUsed.
 func (p *pass) findEarlierReverts(ctx context.Context, keys *batch) error {
 	ranges := []keyRange{keys.keyRange}
 	statuses, err := p.readStatuses(ctx, ranges)
-	if keys.isIDUsed = statuses[0].Reply != nil; err == nil && keys.isIDUsed && statuses[0].Reply != "COMMITTED" {
+	keys.isIDUsed = statuses[0].tryCount > 0
+	// The id of the whole batch can expire before those of a later run, and Overwrites would then discard a write.
+	if err == nil && !statuses[0].isCommitted && (keys.isIDUsed || p.Overwrites) {
 		ranges = nil
 		keys.visitRanges(func(part keyRange) bool {
 			ranges = append(ranges, part)
@@ -90,7 +112,7 @@ func (p *pass) findEarlierReverts(ctx context.Context, keys *batch) error {
 	}
 	for index, part := range ranges {
 		for _, key := range part {
-			key.wasReverted = key.wasReverted || statuses[index].Reply == "COMMITTED"
+			key.wasReverted = key.wasReverted || statuses[index].isCommitted
 		}
 	}
 	return err
@@ -107,7 +129,7 @@ func (p *pass) writeKeys(ctx context.Context, whole *batch, part keyRange, isRet
 		return nil, nil
 	}
 	if !whole.isIDUsed && len(ranges[0]) < len(whole.keyRange) {
-		failure := p.newRangeRequest("txn", whole.keyRange, "write the keys")
+		failure := p.newRangeRequest("txn", whole.keyRange, 0, "write the keys")
 		failure.Arguments = append(failure.Arguments, "ifexists", part[0].name, "ifabsent", part[0].name)
 		if err := p.client.SendRequests(ctx, []*batchclient.Request{failure}); err != nil {
 			return nil, err
@@ -120,10 +142,7 @@ func (p *pass) writeKeys(ctx context.Context, whole *batch, part keyRange, isRet
 	}
 	transactions := make([]*batchclient.Request, len(ranges))
 	for index, keys := range ranges {
-		transaction := p.newRangeRequest("txn", keys, "write the keys")
-		if statuses[index].Reply != nil { // A used id would apply nothing.
-			transaction = p.client.NewTransaction(keys[0].name, "write the keys")
-		}
+		transaction := p.newRangeRequest("txn", keys, statuses[index].tryCount, "write the keys")
 		for _, key := range keys {
 			transaction.Arguments = key.appendOperations(transaction.Arguments, p.ClusterVersion.Supports(base.FeatureExpiryGuards))
 		}

@@ -11,3 +11,5 @@
 **Test.** `TestUnfinalizedRestoreReadsTheCutsThatFollowItsStaging`.
 
 **Cost.** Before finalization, clients are refused during that read. After a change of coordinator behind the fence it covers the whole snapshot. A failed read fails the restore.
+
+**Open.** An independent model that tested this fix made the new packs answer 503 or hang. The read behind the fence has all of the driver's retries, so clients were refused for 62 to 70 s before the restore failed, against 1 to 5 s with 0.3.0. It needs a limit on the time without progress.

@@ -12,3 +12,5 @@ The system group is re-formed before the shards, so the decision waits until the
 **Cost.** In those cases retention no longer covers the old series, as in 0.3.0.
 
 **Tests.** `TestSeriesIsContinuedOnlyByTheDataOfItsNewestCut`, `TestRecoveryThatIgnoresTheRepositoryKeepsTheLaterSnapshot`.
+
+**Open.** If the system group keeps its majority and only data shards go back with `--ignore-repository`, the series continues, and retention deletes the later snapshot. An independent model showed that in 3 of 3 runs; 0.3.0 does the same.

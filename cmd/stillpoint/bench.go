@@ -32,7 +32,7 @@ type benchOptions struct {
 }
 
 func newBenchCommand() *cobra.Command {
-	options := benchOptions{config: workload.NewConfig()}
+	options := benchOptions{config: workload.NewConfig(), client: clusterclient.Options{RefusesOtherClusters: true}}
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Generate load, take snapshots during it, and check them",
@@ -139,16 +139,14 @@ func (o *benchOptions) complete(command *cobra.Command) error {
 	return nil
 }
 
-// discoverCluster asks the cluster for the client addresses and the repository, unless they are given.
+// discoverCluster asks the cluster for its id, and for the client addresses and the repository, unless they are given.
 func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client) error {
-	if len(o.client.Addresses) > 0 && o.repository.location != "" && o.admin.clusterID == "" {
-		return nil
-	}
+	client.RefuseUnknownAddresses()
 	status, err := health.StatusRoute.Call(ctx, client, admin.Empty{})
 	if err != nil {
 		return err
 	}
-	o.repository.location = cmp.Or(o.repository.location, status.Repository)
+	o.client.ClusterID, o.repository.location = status.ClusterID, cmp.Or(o.repository.location, status.Repository)
 	if len(o.client.Addresses) == 0 || o.admin.clusterID != "" {
 		o.client.Addresses = listLiveClientAddresses(status)
 	}

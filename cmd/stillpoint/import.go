@@ -101,6 +101,7 @@ func findClusterOptions(ctx context.Context, flags *adminFlags) (options redis.C
 	if err != nil {
 		return options, status, err
 	}
+	adminClient.RefuseUnknownAddresses()
 	status, err = getClusterStatus(ctx, adminClient)
 	if err != nil {
 		return options, status, err

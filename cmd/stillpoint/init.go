@@ -73,6 +73,7 @@ and wait until every shard serves. Running it again with the same flags changes 
 		if err != nil {
 			return err
 		}
+		client.SelectCluster(result.ClusterID)
 		if err := setFirstRecipients(command.Context(), client, recipients); err != nil {
 			return fmt.Errorf("cluster %s is initialized, but encryption is not on; run init again: %w", result.ClusterID, err)
 		}

@@ -32,6 +32,9 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
+		if *mustBeHealthy {
+			client.RefuseUnknownAddresses()
+		}
 		status, err := health.StatusRoute.Call(command.Context(), client, admin.Empty{})
 		if err == nil && *mustBeHealthy && status.IsHealthy && status.SupportedClusterVersion.Supports(base.FeatureStatusProbes) {
 			status, err = health.CheckRoute.Call(command.Context(), client, admin.Empty{})

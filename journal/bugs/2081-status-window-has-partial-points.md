@@ -9,6 +9,3 @@
 **Cost.** Until those points have expired, each coordinator reads them once. `status` has the undivided window until then.
 
 **Test.** repository `TestWindowAndHistoryShowThePartialCutsOfRelease021`.
-
-**Still open.** Without `--cluster`, a command uses another cluster's address if only that one answers. A silent address looks like a frozen node,
-which must not block commands: admin `TestKnownIssueCommandUsesTheOnlyClusterThatAnswers`.

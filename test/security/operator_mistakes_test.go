@@ -1,9 +1,13 @@
 package security_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -30,6 +34,45 @@ func TestCommandsReachOnlyTheIntendedCluster(t *testing.T) {
 	if kept, restored := production.NewClient().Get(ctx, "key"), drill.NewClient().Get(ctx, "key"); kept.Val() != "new" || restored.Val() != "old" {
 		t.Errorf("production has %v and the drill %v, expected new and old", kept, restored)
 	}
+}
+
+func TestCommandsRefuseAClusterThatDoesNotKnowADeadAddress(t *testing.T) {
+	t.Parallel()
+	production, drill := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 1}), clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+	ctx, mixed := clustertest.NewContext(t), drill.Nodes()[0].AdminAddress+","+production.Nodes()[0].AdminAddress
+	id, inputPath := production.MustCreateSnapshot().ID, filepath.Join(t.TempDir(), "keys.jsonl")
+	production.Must(errors.Join(production.NewClient().Set(ctx, "key", "new", 0).Err(), os.WriteFile(inputPath, []byte(`{"key":"imported","value":"1"}`), 0o600)))
+	bench := []string{"bench", "--rate", "100", "--warmup", "0s", "--duration", "1s"}
+	_, err := production.Run(ctx, append(bench, "--address", drill.Nodes()[0].ClientAddress+","+production.Nodes()[0].ClientAddress)...)
+	expectFailure(t, err, "different clusters")
+	_, err = drill.RunAdmin(ctx, append(bench, "--snapshots", "1", "--no-check", "--address", production.Nodes()[0].ClientAddress)...)
+	expectFailure(t, err, "another cluster")
+
+	drill.KillNodes()
+	commands := [][]string{{"restore", id, "--replace"}, {"import", inputPath}, {"status", "--check"}, bench}
+	failures := make([]error, len(commands))
+	var runs sync.WaitGroup
+	for index, arguments := range commands {
+		runs.Go(func() { _, failures[index] = production.Run(ctx, append(arguments, "--admin", mixed)...) })
+	}
+	runs.Wait()
+	for _, err := range failures {
+		expectFailure(t, err, "has no node at http://"+drill.Nodes()[0].AdminAddress)
+	}
+	production.MustRun("status", "--admin", mixed)
+	if value, count := production.NewClient().Get(ctx, "key"), production.NewClient().DBSize(ctx); value.Val() != "new" || count.Val() != 1 {
+		t.Errorf("%v and %v, expected new and 1", value, count)
+	}
+}
+
+func TestCommandsAcceptTheAddressesOfDeadAndRemovedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1})
+	dead, addresses := cluster.Nodes()[3], strings.Join(cluster.ListAdminAddresses(), ",")
+	dead.Kill()
+	cluster.MustRun("node", "remove", fmt.Sprint(dead.ID()), "--admin", addresses)
+	cluster.Must(cluster.WaitForStatus(clustertest.NewContext(t), func(status devcluster.Status) bool { return len(status.Nodes) == 3 }))
+	cluster.MustRun("snapshot", "schedule", "--interval", "2h", "--admin", addresses)
 }
 
 func TestServerOutlivesAStalledAndAClosedLogPipe(t *testing.T) {

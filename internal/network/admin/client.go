@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,9 @@ type ClientOptions struct {
 	Addresses []string
 	// ClusterID, if set, excludes all other clusters. Otherwise the addresses must be in one cluster.
 	ClusterID string
+	// AcceptsUnknownAddresses lets a POST proceed although a silent address is unknown to the cluster that answers.
+	// It is for test harnesses, which own all the addresses that they list.
+	AcceptsUnknownAddresses bool
 	// TLS turns on HTTPS if it is not nil.
 	TLS            *tls.Config
 	User, Password string
@@ -54,9 +58,11 @@ type Client struct {
 	baseURLs       []string
 	http           *http.Transport
 	preferredIndex atomic.Int64
-	clusterID      atomic.Pointer[string]
+	cluster        atomic.Pointer[boundCluster]
 	// isAddressPlausible is set once a probe has succeeded or timed out.
 	isAddressPlausible atomic.Bool
+	// These two control checkSilentAddresses.
+	refusesUnknownAddresses, hasWarned atomic.Bool
 }
 
 // NewClient validates options. It does not connect.
@@ -71,7 +77,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 		TLSHandshakeTimeout: 2 * probeTimeout,
 		IdleConnTimeout:     idleTimeout / 2,
 	}}
-	client.bindToCluster(strings.TrimSpace(options.ClusterID))
+	client.SelectCluster(strings.TrimSpace(options.ClusterID))
 	for _, address := range options.Addresses {
 		address = strings.TrimSuffix(strings.TrimSpace(address), "/")
 		if address == "" {
@@ -115,7 +121,13 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte, i
 	ctx, failingSince := context.WithValue(ctx, headerIDContextKey{}, rand.Text()), time.Now()
 	for {
 		index, err := c.findResponsiveNode(ctx)
-		if findStatus(err) == http.StatusMisdirectedRequest {
+		if err == nil {
+			err = c.checkSilentAddresses(ctx, index, method)
+			if err != nil {
+				c.preferNextNode(index)
+			}
+		}
+		if slices.Contains([]int{http.StatusMisdirectedRequest, http.StatusUnauthorized, http.StatusForbidden}, findStatus(err)) {
 			return nil, err
 		}
 		if err == nil {

@@ -47,15 +47,22 @@ func (s *Server) refuseOtherClusters(next http.Handler) http.Handler {
 // GetClusterID returns the only cluster that the client calls: ClientOptions.ClusterID, or else the
 // first that has answered. It is "" until then.
 func (c *Client) GetClusterID() string {
-	if id := c.clusterID.Load(); id != nil {
-		return *id
+	if bound := c.cluster.Load(); bound != nil {
+		return bound.id
 	}
 	return ""
 }
 
-func (c *Client) bindToCluster(id string) {
+// boundCluster is the only cluster that a client calls.
+type boundCluster struct {
+	id string
+	// silentIndexes are the addresses that have not named id, and that checkSilentAddresses has not accepted yet.
+	silentIndexes []int
+}
+
+func (c *Client) bindToCluster(id string, silentIndexes []int) {
 	if id != "" {
-		c.clusterID.CompareAndSwap(nil, &id)
+		c.cluster.CompareAndSwap(nil, &boundCluster{id, silentIndexes})
 	}
 }
 
@@ -70,9 +77,13 @@ func (c *Client) identifyCluster(ctx context.Context) (int, error) {
 	}
 	var responsive []probeResult
 	var failures []error
+	var silentIndexes []int
 	addressesByCluster := map[string][]string{}
 	for range c.baseURLs {
 		result := <-results
+		if result.clusterID == "" {
+			silentIndexes = append(silentIndexes, result.index)
+		}
 		if result.err != nil {
 			failures = append(failures, result.err)
 			continue
@@ -101,7 +112,8 @@ func (c *Client) identifyCluster(ctx context.Context) (int, error) {
 		return (result.index - preferredIndex + len(c.baseURLs)) % len(c.baseURLs)
 	}
 	first := slices.MinFunc(responsive, func(a, b probeResult) int { return getRank(a) - getRank(b) })
-	c.bindToCluster(first.clusterID)
+	slices.Sort(silentIndexes)
+	c.bindToCluster(first.clusterID, silentIndexes)
 	return first.index, nil
 }
 

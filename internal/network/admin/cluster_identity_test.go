@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,8 +15,8 @@ import (
 
 var postClusterID = Route[Empty, string]{Method: http.MethodPost, Path: "/v1/cluster", Role: auth.RoleAny}
 
-func startClusterMember(t *testing.T, getClusterID func() string) (address string) {
-	server, listener := NewServer(Options{GetClusterID: getClusterID}), listenOnLoopback(t)
+func startClusterMember(t *testing.T, getClusterID func() string, knownAddresses ...string) (address string) {
+	server, listener := NewServer(Options{GetClusterID: getClusterID, ListAdminAddresses: func() []string { return knownAddresses }}), listenOnLoopback(t)
 	postClusterID.Handle(server, func(context.Context, Empty) (string, error) { return getClusterID(), nil })
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
@@ -61,11 +62,43 @@ func TestAddressOutsideTheClusterIsDetected(t *testing.T) {
 	}
 }
 
-// The silent address looks like a frozen node of the cluster that answers, which must not block its commands.
+func listenWithoutAnswering(t *testing.T) (address string) {
+	listener := listenOnLoopback(t)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.Addr().String()
+}
+
+func TestSilentAddressMustBeKnownToTheClusterThatAnswers(t *testing.T) {
+	t.Parallel()
+	frozen, empty := listenWithoutAnswering(t), startClusterMember(t, func() string { return "" })
+	for name, test := range map[string]struct {
+		silent, known, clusterID string
+		isRefused                bool
+	}{
+		"frozen node of another cluster": {silent: frozen, known: empty, isRefused: true},
+		"server without a cluster":       {silent: empty, known: frozen, isRefused: true},
+		"frozen member":                  {silent: frozen, known: frozen},
+		"member with an empty disk":      {silent: empty, known: empty},
+		"member under another name":      {silent: strings.Replace(frozen, "127.0.0.1", "localhost", 1), known: frozen},
+		"selected cluster":               {silent: frozen, known: empty, clusterID: "drill"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := newTestClient(t, ClientOptions{ClusterID: test.clusterID}, startClusterMember(t, func() string { return "drill" }, test.known), test.silent)
+			_, err := ListRoutes.Call(t.Context(), client, Empty{})
+			requireNoError(t, err)
+			response, err := postClusterID.Call(t.Context(), client, Empty{})
+			if errors.Is(err, ErrWrongCluster) != test.isRefused || (response == "") != test.isRefused {
+				t.Errorf("response = %q, %v; expected a refusal: %t", response, err, test.isRefused)
+			}
+		})
+	}
+}
+
+// An address that has passed from the drill to production looks like the drill's frozen node, which must not block its commands.
 func TestKnownIssueCommandUsesTheOnlyClusterThatAnswers(t *testing.T) {
-	frozenProduction := listenOnLoopback(t)
-	t.Cleanup(func() { _ = frozenProduction.Close() })
-	client := newTestClient(t, ClientOptions{}, frozenProduction.Addr().String(), startClusterMember(t, func() string { return "drill" }))
+	frozenProduction := listenWithoutAnswering(t)
+	client := newTestClient(t, ClientOptions{}, frozenProduction, startClusterMember(t, func() string { return "drill" }, frozenProduction))
 	var violation error
 	if response, err := postClusterID.Call(t.Context(), client, Empty{}); err == nil {
 		violation = fmt.Errorf("the command has run in cluster %s", response)

@@ -46,6 +46,8 @@ type Options struct {
 	GetCoordinator func() base.NodeID
 	// GetClusterID returns the id of the node's cluster, or "" before it has joined one.
 	GetClusterID func() string
+	// ListAdminAddresses returns the admin addresses of the cluster's present and former nodes. It may be nil.
+	ListAdminAddresses func() []string
 	// UpdateRequestLog atomically edits the coordinator's recent requests, oldest first. It may be nil.
 	UpdateRequestLog func(edit func([]LoggedRequest) (_ []LoggedRequest, isChanged bool)) error
 	// CheckReady returns why /readyz fails, or nil.
@@ -113,6 +115,9 @@ func NewServer(options Options) *Server {
 		}
 		return roleNames, nil
 	})
+	if options.ListAdminAddresses != nil {
+		listAddressesRoute.Handle(s, func(context.Context, Empty) ([]string, error) { return options.ListAdminAddresses(), nil })
+	}
 	s.addFaultRoutes()
 	return s
 }

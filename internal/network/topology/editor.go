@@ -98,6 +98,9 @@ func (e *Editor) RemoveNode(id base.NodeID) {
 	removed := e.GetNode(id)
 	e.Nodes = slices.DeleteFunc(e.Nodes, func(node *Node) bool { return node.ID == id })
 	e.removalVersion, e.IsChanged = e.Version, true
+	if removed != nil && removed.AdminAddress != "" {
+		e.recordFormerAdminAddress(removed.AdminAddress)
+	}
 	if removed == nil || removed.Mode != ModeRemoving {
 		return
 	}

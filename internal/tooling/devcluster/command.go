@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
 // maxAdminAddressCount limits the length of the --admin list in large clusters.
@@ -107,11 +109,19 @@ func (c *Cluster) Run(ctx context.Context, arguments ...string) ([]byte, error) 
 	return RunCommand(ctx, c.options.Binary, c.options.Environment, arguments...)
 }
 
-// RunAdmin is Run with --admin and Options.AdminArguments appended.
+// RunAdmin is Run with --admin and Options.AdminArguments appended. The list also has the nodes that have never joined,
+// so it adds --cluster if the command asks for that.
 func (c *Cluster) RunAdmin(ctx context.Context, arguments ...string) ([]byte, error) {
 	addresses := c.ListAdminAddresses()
 	addressList := strings.Join(addresses[:min(len(addresses), maxAdminAddressCount)], ",")
-	return c.Run(ctx, slices.Concat(arguments, []string{"--admin", addressList}, c.options.AdminArguments)...)
+	arguments = slices.Concat(arguments, []string{"--admin", addressList}, c.options.AdminArguments)
+	output, err := c.Run(ctx, arguments...)
+	if failure, isFailure := errors.AsType[*CommandError](err); isFailure {
+		if _, clusterID, isFound := strings.Cut(failure.Stderr, admin.UnknownAddressAdvice); isFound {
+			return c.Run(ctx, append(arguments, "--cluster", strings.Fields(clusterID)[0])...)
+		}
+	}
+	return output, err
 }
 
 // RunOnRepository is Run with --repository and the keys of a secured cluster appended.

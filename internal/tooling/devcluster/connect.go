@@ -45,7 +45,7 @@ func (c Clients) Close() {
 
 // NewAdminClient returns a client of the given nodes, or of the whole cluster if none is given.
 func (c *Cluster) NewAdminClient(nodes ...*Node) (*admin.Client, error) {
-	options := admin.ClientOptions{TLS: c.Credentials.TLS, User: c.Credentials.User, Password: c.Credentials.Password}
+	options := admin.ClientOptions{AcceptsUnknownAddresses: true, TLS: c.Credentials.TLS, User: c.Credentials.User, Password: c.Credentials.Password}
 	if len(nodes) == 0 {
 		nodes = c.Nodes()
 	}

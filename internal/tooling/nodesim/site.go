@@ -139,7 +139,9 @@ func listAddresses(machines []*machine, port string) (addresses []string) {
 func runAdminCommand[Result any](s *site, name string, command func(context.Context, *admin.Client) (Result, error)) (result Result, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, repairTimeout)
 	defer cancel()
-	client, err := admin.NewClient(admin.ClientOptions{Addresses: listAddresses(s.listMachines(), adminPort), Dial: s.network.NewSockets(operatorHost).Dial})
+	client, err := admin.NewClient(admin.ClientOptions{
+		Addresses: listAddresses(s.listMachines(), adminPort), AcceptsUnknownAddresses: true, Dial: s.network.NewSockets(operatorHost).Dial,
+	})
 	if err != nil {
 		return result, err
 	}

@@ -41,6 +41,10 @@ type Options struct {
 	TLS       *tls.Config // nil for plain TCP
 	User      string      // empty for no AUTH
 	Password  string
+	// RefusesOtherClusters makes each new connection check that its node is in ClusterID or, if that is empty, in the
+	// cluster of all Addresses that answer. Only a Stillpoint node's name reveals its cluster.
+	RefusesOtherClusters bool
+	ClusterID            string
 	// ConnectionsPerNode is the number of pipelined connections for writes, and again for reads.
 	ConnectionsPerNode int
 	// IsUnpipelined gives each outstanding request a connection of its own.
@@ -90,6 +94,7 @@ type Client struct {
 	refreshSignals  chan struct{}
 	refreshInterval time.Duration // owned by refreshSlots
 	lazyRefreshTime atomic.Pointer[time.Time]
+	nodeNamePrefix  atomic.Pointer[string] // of the only cluster, with Options.RefusesOtherClusters
 
 	mutex       sync.Mutex
 	nodes       map[string]*node
@@ -103,6 +108,13 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		refreshSignals: make(chan struct{}, 1),
 		nodes:          make(map[string]*node),
 		connections:    make(map[*connection]struct{}),
+	}
+	if options.ClusterID != "" {
+		client.nodeNamePrefix.Store(new(base.FormatNodeNamePrefix(options.ClusterID)))
+	} else if options.RefusesOtherClusters {
+		if err := client.checkAddresses(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var ranges []slotRange
 	err := errors.New("no address is given")

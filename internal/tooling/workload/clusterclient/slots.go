@@ -36,7 +36,7 @@ type slotRange struct {
 	address     string
 }
 
-// dial connects and authenticates.
+// dial connects, authenticates and checks the node's cluster.
 func (c *Client) dial(ctx context.Context, address string) (socket net.Conn, err error) {
 	switch {
 	case c.options.Dial != nil:
@@ -46,10 +46,16 @@ func (c *Client) dial(ctx context.Context, address string) (socket net.Conn, err
 	default:
 		socket, err = (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	}
-	if err != nil || c.options.User == "" {
-		return socket, err
+	if err != nil {
+		return nil, err
 	}
-	if _, err := exchange(ctx, socket, "AUTH", c.options.User, c.options.Password); err != nil {
+	if c.options.User != "" {
+		_, err = exchange(ctx, socket, "AUTH", c.options.User, c.options.Password)
+	}
+	if err == nil && c.options.RefusesOtherClusters {
+		err = c.checkCluster(ctx, socket)
+	}
+	if err != nil {
 		_ = socket.Close()
 		return nil, err
 	}

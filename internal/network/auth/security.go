@@ -40,10 +40,12 @@ type Options struct {
 	IsInsecure bool
 }
 
-// Security is what a node's three listeners enforce. Either field is nil if its feature is off.
+// Security is what a node's three listeners enforce. Certificates or Users is nil if its feature is off.
 type Security struct {
 	Certificates *Certificates
 	Users        *Users
+	// admitsOnlyOwnAccount controls RestrictPeerListener.
+	admitsOnlyOwnAccount bool
 }
 
 // Open loads the files in options, and reloads them after each change until ctx ends. It fails if
@@ -67,7 +69,7 @@ func Open(ctx context.Context, options Options, listenAddresses ...string) (Secu
 		}
 		slog.Warn("non-loopback listener is not secured", "address", address, "tls", hasTLS, "authentication", options.UsersFile != "")
 	}
-	var security Security
+	security := Security{admitsOnlyOwnAccount: options.UsersFile != "" && !hasTLS && !options.IsInsecure}
 	var err error
 	if hasTLS {
 		paths := []string{options.CAFile, options.CertificateFile, options.KeyFile}

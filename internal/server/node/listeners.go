@@ -18,6 +18,6 @@ func (n *Node) bindListeners() (endpoint topology.Endpoint, err error) {
 		n.OnStop(func() { _ = listeners[index].Close() })
 		advertised[index] = n.Config.getAdvertisedAddress(address, listeners[index])
 	}
-	n.ClientListener, n.peerListener, n.adminListener = transport.BypassScheduler(listeners[0]), listeners[1], listeners[2]
+	n.ClientListener, n.peerListener, n.adminListener = transport.BypassScheduler(listeners[0]), n.Security.RestrictPeerListener(listeners[1]), listeners[2]
 	return topology.Endpoint{ClientAddress: advertised[0], PeerAddress: advertised[1], AdminAddress: advertised[2], Zone: n.Config.Zone}, nil
 }

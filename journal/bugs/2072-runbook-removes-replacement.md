@@ -6,4 +6,4 @@
 
 **Fix.** It takes a state, and the section asks for the node that is DOWN.
 
-**Test.** None in the project yet. The commands were run against a cluster with a replacement at the same address.
+**Test.** manual `TestLostNodeIsReplacedAndRemoved`.

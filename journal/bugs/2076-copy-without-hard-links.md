@@ -4,4 +4,6 @@
 
 **Cause.** Each checkpoint has a hard link to every sstable, and the manual did not say that a copy must keep them.
 
-**Fix.** It does. Such a copy was always correct, so there is no test.
+**Fix.** It does. Such a copy was always correct.
+
+**Test.** manual `TestCopiedNodeWaitsAndDivergedNodeIsDumped` copies a node with the manual's command, and counts the links.

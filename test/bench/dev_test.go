@@ -39,6 +39,15 @@ func startDev(t *testing.T, directory string, arguments ...string) (*exec.Cmd, d
 	return command, description
 }
 
+func TestDevIgnoresAnExportedRepository(t *testing.T) {
+	directory, exported := t.TempDir(), t.TempDir()
+	t.Setenv("STILLPOINT_REPOSITORY", exported)
+	_, description := startDev(t, directory, "--nodes", "1", "--shards", "1", "--base-port", "0")
+	if entries, err := os.ReadDir(exported); description.Repository != filepath.Join(directory, "repository") || len(entries) > 0 || err != nil {
+		t.Errorf("repository = %s, and the exported one has %v, %v; expected one in %s, and no entry", description.Repository, entries, err, directory)
+	}
+}
+
 func TestDevServesStopsAndReopens(t *testing.T) {
 	t.Parallel()
 	directory, basePort := t.TempDir(), clustertest.ReservePorts(t, 9)

@@ -1,6 +1,6 @@
 //go:build external
 
-// Package manual runs the commands of the tutorial and the runbook as they are printed.
+// Package manual runs the commands of the tutorial, the deployment guide and the runbook as they are printed.
 package manual
 
 import (
@@ -25,34 +25,47 @@ expect_output() { output=$(cat); echo "$output"; [[ $output == *"$1"* ]]; }
 set -x
 `
 
+// checkStatus follows each block, because errexit ignores a failure within an && list.
+const checkStatus = "(exit $?)\n"
+
 var (
 	blockPattern  = regexp.MustCompile("(?s)```sh\n(.*?)```")
 	outputPattern = regexp.MustCompile(`(?m) +# prints (.*)$`)
 )
 
-// readCommands returns the shell blocks of a page between heading and the next heading, or all of
-// them if heading is empty. The test's environment replaces the blocks that start with "# Your values".
-func readCommands(t *testing.T, page, heading string) string {
+func readPage(t *testing.T, page string) string {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(clustertest.FindModuleRoot(t), "docs", page))
 	if err != nil {
 		t.Fatal(err)
 	}
-	text := string(data)
+	return string(data)
+}
+
+// readBlocks returns the shell blocks of a page between heading and the next heading, or all of
+// them if heading is empty. The test's environment replaces the blocks that start with "# Your values".
+func readBlocks(t *testing.T, page, heading string) (blocks []string) {
+	t.Helper()
+	text := readPage(t, page)
 	if heading != "" {
-		_, text, _ = strings.Cut(text, "## "+heading+"\n")
+		_, text, _ = strings.Cut(text, "# "+heading+"\n")
 		text, _, _ = strings.Cut(text, "\n##")
 	}
-	var script strings.Builder
 	for _, block := range blockPattern.FindAllStringSubmatch(text, -1) {
 		if !strings.HasPrefix(block[1], "# Your values") {
-			script.WriteString(outputPattern.ReplaceAllString(block[1], ` | expect_output '$1'`))
+			blocks = append(blocks, outputPattern.ReplaceAllString(block[1], ` | expect_output '$1'`)+checkStatus)
 		}
 	}
-	if script.Len() == 0 {
+	if len(blocks) == 0 {
 		t.Fatalf("%s has no commands under the heading %q", page, heading)
 	}
-	return script.String()
+	return blocks
+}
+
+// readCommands returns the result of readBlocks as one script.
+func readCommands(t *testing.T, page, heading string) string {
+	t.Helper()
+	return strings.Join(readBlocks(t, page, heading), "")
 }
 
 // runScript returns the stdout of script, and fails the test if one of its commands fails.

@@ -59,7 +59,7 @@ func findRemoteOwner(connection net.Conn) (uint64, error) {
 	}
 	local, remote := connection.LocalAddr().(*net.TCPAddr), connection.RemoteAddr().(*net.TCPAddr)
 	// A table can omit an entry while other sockets change, so each is read twice. IPv6 may be absent.
-	for _, readTable := range []func() (procfs.NetTCP, error){proc.NetTCP, proc.NetTCP6, proc.NetTCP, proc.NetTCP6} {
+	for _, readTable := range []func() (procfs.NetTCP, error){proc.NetTCP, proc.NetTCP6, proc.NetTCP, proc.NetTCP6} { //nolint:staticcheck // Netlink is faster, which few connections do not need.
 		sockets, err := readTable()
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return 0, err

@@ -10,6 +10,6 @@
 
 **Tests.** witness `TestObservationFindsAnOriginalThatReplacesTheRecordOfItsClone`.
 
-**Cost.** If all nodes of 0.2.1 crash and start with this release, backups, restores and `pause-writes` wait about 80 s.
+**Cost.** If all machines of 0.2.1 crash and start with this release ([bug 2220](2220-backups-waited-after-a-crash-of-0.2.1.md)), backups, restores and `pause-writes` wait about 80 s.
 
 **Limits and alternatives.** Waiting for the periodic records of 0.2.1 would take up to four minutes. A clone that itself runs a voter of 0.2.1, or whose disks an operator has accepted, is still not recognized.

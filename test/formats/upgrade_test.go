@@ -3,6 +3,7 @@ package formats
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -11,9 +12,12 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/history"
@@ -55,11 +59,13 @@ func TestClusterKilledUnderLoadUpgrades(t *testing.T) {
 }
 
 // removeCopyEvidence makes the extracted directories count as the originals, as they do in an upgrade. From release 0.2.1 on,
-// which records its last run, copied directories start a new backup series.
+// which records its last run, copied directories start a new backup series, and a clone first observes its original.
 func removeCopyEvidence(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(crashDirectory, "*", "current", "last-run"))
 	for _, path := range paths {
 		mustSucceed(t, os.Remove(filepath.Join(filepath.Dir(path), "origin")))
+		run, err := json.Marshal(rollback.LastRun{InstanceID: rollback.ReadInstanceID(filepath.Dir(path))})
+		mustSucceed(t, errors.Join(err, datadir.WriteChecksummedFile(vfs.Default, path, run)))
 	}
 }
 

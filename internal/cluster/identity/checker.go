@@ -90,7 +90,7 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 	}
 	c.start.beginRound(c.describeCircumstances())
 	if c.start.mayHaveRecord() {
-		c.Witness.SetMayHaveLegacyOriginal(len(listLegacyVoters(c.GetTopology())) > 0)
+		c.Witness.SetMayHaveLegacyOriginal(len(listLegacyVoters(c.GetTopology())) > 0 && !rollback.HasLegacyProcessEnded(c.Config.Directory))
 		// A later round repeats it if the start depends on it.
 		err = c.readRecords(ctx, c.recorder.getStore().WithTimeout(optionalRecordTimeout), c.start.listUnreadRecords(nil))
 	}

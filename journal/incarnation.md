@@ -22,7 +22,7 @@ Each observation delays backups by 12.5 s, so it runs only if nothing proves it 
 ## Departures from the model
 
 - A term creates one object with `If-None-Match`, and overwrites it with its later claims ([registers](witness-registers.md)). A takeover that races with
-  such a write can authorize both clusters for one number. That needs an original that was silent for a whole observation, and the sequence still admits one.
+  such a write reads the holder's object again, so one number authorizes at most one cluster ([bug 2221](bugs/2221-takeover-and-renewal-held-one-incarnation.md)).
 - A re-formed system group whose process has held the incarnation takes it without observing, so it still fences lost nodes that run. Those see a claim
   with a higher recovery term, and do not leave the scope, which would free them from the fence. If every survivor has restarted, it is indistinguishable from a clone. I first let it leave the scope, and the whole-node simulation found both sides acknowledging writes. `shard recover` now observes before it re-forms, and is refused.
 - A full directory cannot store a claim, and only a deletion frees it. A claim that would have been accepted therefore counts.

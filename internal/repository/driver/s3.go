@@ -135,7 +135,9 @@ func translateS3Error(name string, err error) error {
 
 func (s *s3Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(max(len(buffer), 1))-1)
+	// bufferMutex guards buffer and filledCount, which is negative until a try has read its whole body.
 	var bufferMutex sync.Mutex
+	filledCount := -1
 	count, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (int, error) {
 		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucketName, Key: s.getKey(name), Range: &byteRange})
 		if err != nil {
@@ -146,13 +148,16 @@ func (s *s3Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offse
 		if err != nil {
 			return 0, err
 		}
-		// Parallel tries write the same bytes, so it does not matter how far the loser gets.
 		bufferMutex.Lock()
 		defer bufferMutex.Unlock()
+		if filledCount >= 0 {
+			return filledCount, nil // After a Replace, this try can have another version of the object.
+		}
 		count, err := io.ReadFull(output.Body, buffer[:min(int64(len(buffer)), length)])
 		if err != nil {
 			return 0, fmt.Errorf("%w at offset %d: %w", errIncompleteBody, offset, err)
 		}
+		filledCount = count
 		// A chunked body ends after its last byte, and its connection is reused only if that end is read.
 		_, _ = output.Body.Read(make([]byte, 1))
 		return count, nil
@@ -177,11 +182,14 @@ func getBodyLength(output *s3.GetObjectOutput, offset int64) (int64, error) {
 
 func (s *s3Bucket) Replace(ctx context.Context, name string, data []byte) error {
 	// A parallel try could outlive this call, and overwrite the data of the next one.
-	_, _, err := runRequest(ctx, s, sequential, func(ctx context.Context) (*s3.PutObjectOutput, error) {
+	_, tryCount, err := runRequest(ctx, s, sequential, func(ctx context.Context) (*s3.PutObjectOutput, error) {
 		return s.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &s.bucketName, Key: s.getKey(name), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID, Body: bytes.NewReader(data),
 		})
 	})
+	if reportRetry, isSet := ctx.Value(replaceRetryReportKey{}).(func()); isSet && tryCount > 1 {
+		reportRetry()
+	}
 	if getS3ErrorCode(err) == "PreconditionFailed" {
 		return fmt.Errorf("replace %s: the server makes every upload conditional: %w", name, ErrAccessDenied)
 	}

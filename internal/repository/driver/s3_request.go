@@ -81,6 +81,14 @@ func WithEndlessRetries(ctx context.Context, reportOutage func(error)) context.C
 	return context.WithValue(ctx, outageReportKey{}, reportOutage)
 }
 
+type replaceRetryReportKey struct{}
+
+// WithReplaceRetryReport returns a context in which Replace calls reportRetry if it has needed several tries. The server
+// can apply an earlier one at any later time, like the request of a Replace that has failed.
+func WithReplaceRetryReport(ctx context.Context, reportRetry func()) context.Context {
+	return context.WithValue(ctx, replaceRetryReportKey{}, reportRetry)
+}
+
 type backgroundKey struct{}
 
 // WithBackgroundPriority returns a context whose S3 requests yield to all others while the server is overloaded.

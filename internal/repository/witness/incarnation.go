@@ -36,23 +36,32 @@ type Incarnation struct {
 func (s Store) getIncarnationName() string { return fmt.Sprint("incarnation-", s.scope.GetNumber()) }
 
 // ReadIncarnation returns the newest incarnation. It is zero if there is none, or if it is damaged.
-func (s Store) ReadIncarnation(ctx context.Context) (newest Incarnation, err error) {
-	err = s.runSession(ctx, func(s session) error {
-		last, err := readLastEntry[Incarnation](s, s.getIncarnationName())
-		newest = last.contents
+func (s Store) ReadIncarnation(ctx context.Context) (Incarnation, error) {
+	last, err := s.readIncarnationEntry(ctx)
+	return last.contents, err
+}
+
+func (s Store) readIncarnationEntry(ctx context.Context) (last entry[Incarnation], err error) {
+	err = s.runSession(ctx, func(s session) (err error) {
+		last, err = readLastEntry[Incarnation](s, s.getIncarnationName())
 		return err
 	})
-	return newest, err
+	return last, err
 }
 
 // ClaimIncarnation stores claimed if the newest incarnation accepts it, and returns the newest one after that. It is idempotent.
+//
+// A holder overwrites its entry and then reads the next. Any other claimant appends the next entry and then reads the
+// holder's. So of two concurrent claims of one number, at least one returns the other.
 func (s Store) ClaimIncarnation(ctx context.Context, claimed Incarnation) (Incarnation, error) {
+	var replacedIndex uint64
 	err := s.runSession(ctx, func(s session) error {
 		return updateRegister(s, s.getIncarnationName(), func(last entry[Incarnation]) error {
 			switch {
 			case last.contents.Number >= claimed.Number:
 				return nil
 			case last.contents.HolderID == claimed.HolderID && claimed.Number%claimsPerEntry != 0:
+				replacedIndex = last.index
 				return last.replaceContents(s, claimed)
 			}
 			return last.appendNext(s, claimed)
@@ -61,21 +70,33 @@ func (s Store) ClaimIncarnation(ctx context.Context, claimed Incarnation) (Incar
 	if err != nil {
 		return Incarnation{}, err
 	}
-	// Another cluster may have appended an entry before this one was replaced.
-	return s.ReadIncarnation(ctx)
+	last, err := s.readIncarnationEntry(ctx)
+	if err != nil || last.contents.Claim != claimed.Claim || last.index == 1 || last.index == replacedIndex {
+		return last.contents, err
+	}
+	var previous Incarnation
+	err = s.runSession(ctx, func(s session) error {
+		data, err := s.readEntry(last.register, last.index-1)
+		_ = decodeEnvelope(data, entryKind, &previous) // A damaged entry has authorized nobody.
+		return err
+	})
+	if err != nil || !previous.Accepts(claimed.Claim) {
+		return previous, err
+	}
+	return last.contents, nil
 }
 
 // ObserveIncarnation reports whether no coordinator claims incarnations. It needs ObservationDuration of successful
 // reads for that, unless there is no incarnation or the system group is known to have stopped.
 func (s Store) ObserveIncarnation(ctx context.Context) (isQuiet bool, err error) {
-	first, err := s.ReadIncarnation(ctx)
+	first, err := s.readIncarnationEntry(ctx)
 	if err != nil {
 		return false, err
 	}
 	quietClaim := s.client.quietClaim.Load()
-	wasQuiet := quietClaim != nil && *quietClaim == first.Claim
+	wasQuiet := quietClaim != nil && *quietClaim == first.contents.Claim && first.damage == nil
 	remaining := ObservationDuration
-	if first.Number == 0 && !s.client.MayHaveLegacyOriginal() || wasQuiet || s.hasStoppedMajority(ctx) {
+	if first.index == 0 && !s.client.MayHaveLegacyOriginal() || wasQuiet || s.hasStoppedMajority(ctx) {
 		remaining = 0
 	}
 	for remaining > 0 {
@@ -83,13 +104,13 @@ func (s Store) ObserveIncarnation(ctx context.Context) (isQuiet bool, err error)
 		if err := syncutil.Sleep(ctx, observationReadInterval); err != nil {
 			return false, err
 		}
-		if newest, err := s.ReadIncarnation(ctx); err != nil || newest.Claim != first.Claim {
+		if last, err := s.readIncarnationEntry(ctx); err != nil || last.index != first.index || last.contents.Claim != first.contents.Claim {
 			return false, err
 		}
 		// A repository that delays this read for long may delay the claims of a running coordinator too.
 		remaining -= min(time.Since(startTime), 2*observationReadInterval)
 	}
-	s.client.quietClaim.Store(&first.Claim)
+	s.client.quietClaim.Store(&first.contents.Claim)
 	return true, nil
 }
 

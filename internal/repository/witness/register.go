@@ -118,12 +118,22 @@ func (e entry[Contents]) appendNext(s session, contents Contents) (err error) {
 	return driver.WriteObject(ctx, s.driver, s.formatEntryName(e.register, e.index+1), encodeEnvelope(entryKind, contents))
 }
 
-// replaceContents overwrites e, which the caller must have created. In a write-once store it calls appendNext instead.
+// replaceContents overwrites e, which the caller must have created. It calls appendNext instead in a write-once store, and
+// after a request for e whose outcome is unknown, because that could still overwrite later contents.
 func (e entry[Contents]) replaceContents(s session, contents Contents) error {
 	name := s.formatEntryName(e.register, e.index)
-	err := s.driver.Replace(driver.WithRequiredObject(s.ctx, name), name, encodeEnvelope(entryKind, contents))
+	key := objectKey{s.location, s.formatEntryName(e.register, 0)}
+	if index, _ := s.client.uncertainIndexes.Load(key); index == e.index {
+		return e.appendNext(s, contents)
+	}
+	markAsUncertain := func() { s.client.uncertainIndexes.Store(key, e.index) }
+	ctx := driver.WithReplaceRetryReport(driver.WithRequiredObject(s.ctx, name), markAsUncertain)
+	err := s.driver.Replace(ctx, name, encodeEnvelope(entryKind, contents))
 	if errors.Is(err, driver.ErrAccessDenied) {
 		return e.appendNext(s, contents)
+	}
+	if err != nil {
+		markAsUncertain()
 	}
 	return err
 }

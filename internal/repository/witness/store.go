@@ -79,6 +79,8 @@ type Client struct {
 	markers sync.Map
 	// indexes holds the last index that was seen of each register, by objectKey.
 	indexes sync.Map
+	// uncertainIndexes holds, with the same keys, the last index for which an abandoned Replace may still arrive.
+	uncertainIndexes sync.Map
 	// listedValues holds each Value that can no longer change, by objectKey.
 	listedValues sync.Map
 	// quietClaim is the incarnation of the last observation that found no holder.

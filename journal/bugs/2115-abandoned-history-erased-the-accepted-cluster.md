@@ -10,4 +10,4 @@
 
 **Tests.** identity `TestRemovalFromAnEarlierTopologyIsIgnored`, `TestRefusedHandshakeFromAnEarlierTopologyRemovesNoNode`.
 
-**Limits and alternatives.** Later nodes that were down during the acceptance can serve the given-up data until they have the accepted topology, which never happens if no `--join` connects them, or their removals have revoked the certificates. That needs a fence in the repository. A 0.3.0 server that refuses the certificate states no version, and its removal counts.
+Later nodes that are silent during the acceptance, and removals without a version, are [bug 2223](2223-silent-later-nodes-served-given-up-data.md) and [bug 2224](2224-removal-without-a-version-erased-data.md).

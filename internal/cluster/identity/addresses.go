@@ -257,7 +257,7 @@ func (b *addressBook) handleRefusal(address string, callErr error) {
 	if version == 0 && errors.Is(callErr, system.ErrRemoved) {
 		// The call fails if the removal has revoked the certificate of this node.
 		if other, err := membership.FetchPeerTopology(b.Context, b.Node, address); err == nil {
-			version = other.Version
+			version, callErr = other.Version, errors.Join(callErr, newRemovalVersionError(other.Version))
 		}
 	}
 	if isAbandonedRemoval(b.GetTopology(), version) {

@@ -49,6 +49,8 @@ type checker struct {
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
 	laterNodes      laterNodeTable
 	laterWitnesses  laterWitnessTable
+	// diskTopology is the topology at the opening of the log.
+	diskTopology *topology.Topology
 	// recordedNodes are those that the authors of the records have seen.
 	recordedNodes []base.NodeID
 	// waitErr describes the current wait.
@@ -68,6 +70,7 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 		return fmt.Errorf("load the claims: %w", err)
 	}
 	stored := c.claims.getClaims()
+	c.diskTopology = c.GetTopology()
 	c.Host.AbandonSequences(stored.CopiedSequence)
 	if stored.AbandonedSequence != 0 {
 		c.addresses.needsAnnouncement.Store(true)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -23,7 +24,8 @@ func TestAcceptedDiskWaitsForALaterNodeThatOnlyReachesTheRepository(t *testing.T
 		node.ResetTopology(editor.Topology)
 		c := NewGuard(node).checker
 		c.start, c.recordedNodes = newStart(disk{isBehind: true}), nodeIDs{1, 2}
-		c.start.voterQuorum = 1
+		c.diskTopology = editor.Topology
+		c.laterNodes.excludingVersion.Store(editor.Version) // The node has no transport to recheck.
 		store := c.recorder.getStore()
 		requireNoError(t, store.MarkCluster(t.Context()))
 		for sequence := range uint64(20) {
@@ -33,7 +35,33 @@ func TestAcceptedDiskWaitsForALaterNodeThatOnlyReachesTheRepository(t *testing.T
 			}
 			time.Sleep(absenceRecordInterval)
 		}
+		laterEditor := editor.Edit()
+		laterEditor.AddNode(topology.Endpoint{Token: "later"})
+		expectFence := func(current *topology.Topology, expected bool) {
+			t.Helper()
+			if fence, err := store.ReadValue(t.Context(), store.GetFenceName()); err != nil || fence.AbandonsTopology(current) != expected {
+				t.Fatalf("fence = %+v with error %v, expected it to abandon version %d: %t", fence, err, current.Version, expected)
+			}
+		}
+		expectFence(laterEditor.Topology, false)
 		time.Sleep(laterRecordTimeout)
+		c.start.voterQuorum = 1
+		if nodes := c.stopLaterNodes(); len(nodes) > 0 {
+			t.Errorf("awaited nodes = %v on a minority of the disks, expected none", nodes)
+		}
+		c.start.voterQuorum = 0
+		c.stopLaterNodes()
+		time.Sleep(lease.ReformedFenceDuration - time.Second)
+		expectFence(laterEditor.Topology, true)
+		expectFence(editor.Topology, false)
+		if nodes := c.stopLaterNodes(); len(nodes) == 0 {
+			t.Error("no node is awaited while node 2 may have a lease")
+		}
+		// A disk that is accepted later must not fence the accepted cluster, which has added a node.
+		laterEditor.SkipVersions(system.ComputeVersionAfterCopy(editor.Topology))
+		time.Sleep(time.Minute)
+		c.fenceLaterNodes()
+		expectFence(laterEditor.Topology, false)
 		if nodes := c.stopLaterNodes(); len(nodes) > 0 {
 			t.Errorf("awaited nodes = %v after the last record, expected none", nodes)
 		}

@@ -28,9 +28,12 @@ func newHandOverError(generation base.Generation) error {
 	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
 }
 
+func newRemovalVersionError(version uint64) error {
+	return base.NewError(fmt.Sprint(removalVersionPrefix, version), fmt.Sprintf("in topology version %d", version))
+}
+
 func newRemovalError(current *topology.Topology, node base.NodeID) error {
-	versionErr := base.NewError(fmt.Sprint(removalVersionPrefix, current.Version), fmt.Sprintf("in topology version %d", current.Version))
-	return fmt.Errorf("%w %w, and %w: %w", newExclusionError(node), versionErr, newHandOverError(current.Generation), system.ErrRemoved)
+	return fmt.Errorf("%w %w, and %w: %w", newExclusionError(node), newRemovalVersionError(current.Version), newHandOverError(current.Generation), system.ErrRemoved)
 }
 
 // findRemovalVersion returns the highest topology version of a newRemovalError in callErr. Release 0.3.0 states none, which gives 0.
@@ -48,6 +51,22 @@ func findRemovalVersion(callErr error) (version uint64) {
 // copies has replaced. Within one history, a removal follows each topology that lists the node.
 func isAbandonedRemoval(current *topology.Topology, version uint64) bool {
 	return version != 0 && version < current.Version
+}
+
+// hasAbandonedHistory reports whether an operator has given up a later state of this disk.
+func (g *Guard) hasAbandonedHistory() bool {
+	claims := g.checker.claims.stored.Load()
+	return claims != nil && (claims.AbandonedSequence != 0 || claims.CopiedSequence != 0)
+}
+
+// isRemovalIgnored reports whether a removal in topology version may belong to another history than that of this node.
+// Only release 0.3.0 states no version, and it is no member from base.FeatureCallerChecks on.
+func (g *Guard) isRemovalIgnored(version uint64) bool {
+	current := g.GetTopology()
+	if version == 0 {
+		return current.ClusterVersion.Supports(base.FeatureCallerChecks) || g.hasAbandonedHistory()
+	}
+	return isAbandonedRemoval(current, version)
 }
 
 // CheckMembership returns an error unless current lists this node.
@@ -78,16 +97,18 @@ func (g *Guard) CheckRefusal(callErr error) error {
 	if refusal := g.addresses.refusal.Load(); refusal != nil {
 		callErr = errors.Join(callErr, *refusal)
 	}
-	switch {
+	switch version := findRemovalVersion(callErr); {
 	case callErr == nil || !errors.Is(callErr, newExclusionError(g.GetID())):
 		return nil
 	case errors.Is(callErr, errJoinedLater):
 		// A restarted node would call the accepted disks again, which wait until it is silent.
 		_ = g.RecordDivergence(fmt.Errorf("%w: %w", errJoinedLater, system.ErrLost)) // If the write fails, the next refusal repeats it.
-	case isAbandonedRemoval(g.GetTopology(), findRemovalVersion(callErr)):
+	case errors.Is(callErr, system.ErrRemoved) && g.isRemovalIgnored(version):
 		if !errors.Is(callErr, system.ErrLost) {
 			return nil
 		}
+	case errors.Is(callErr, system.ErrRemoved) && version == 0:
+		return g.storeRemoval() // Nothing proves that the replicas were handed over in this node's history.
 	case errors.Is(callErr, system.ErrRemoved):
 		return g.markAsRemoved(func(generation base.Generation) bool { return errors.Is(callErr, newHandOverError(generation)) })
 	}
@@ -104,7 +125,12 @@ func (g *Guard) markAsRemoved(isHandedOver func(base.Generation) bool) error {
 	if !hasLastCopy {
 		markerErr = g.Config.Directory.WriteFile(handedOverName, nil)
 	}
-	return errors.Join(system.ErrRemoved, markerErr, g.UpdateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
+	return errors.Join(g.storeRemoval(), markerErr)
+}
+
+// storeRemoval returns ErrRemoved, and keeps the node's data.
+func (g *Guard) storeRemoval() error {
+	return errors.Join(system.ErrRemoved, g.UpdateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
 }
 
 // IsHandedOver reports whether the removed node of directory has handed over all of its replicas.

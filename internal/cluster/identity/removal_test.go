@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -66,6 +67,32 @@ func TestRefusedHandshakeFromAnEarlierTopologyRemovesNoNode(t *testing.T) {
 	}
 	if err := own.CheckRefusal(callErr); err != nil {
 		t.Errorf("CheckRefusal = %v, expected nil", err)
+	}
+}
+
+func TestRemovalWithoutAVersionErasesNothing(t *testing.T) {
+	const lastLegacyVersion = base.ClusterVersion(base.FeatureStartClaims)
+	for name, test := range map[string]struct {
+		clusterVersion base.ClusterVersion
+		claims         storedClaims
+		expected       error
+	}{
+		"ordinary node":     {lastLegacyVersion, storedClaims{}, system.ErrRemoved},
+		"accepted node":     {lastLegacyVersion, storedClaims{AbandonedSequence: 7}, nil},
+		"finalized upgrade": {base.MaxClusterVersion, storedClaims{}, nil},
+	} {
+		directory, editor := createDataDirectory(t), topology.New("cluster", 1, "")
+		editor.ClusterVersion = test.clusterVersion
+		guard := NewGuard(system.NewNode(system.Config{Directory: directory}, datadir.Identity{}, nil))
+		guard.SetID(editor.AddNode(topology.Endpoint{}))
+		guard.ResetTopology(editor.Topology)
+		guard.Host = new(multiraft.Host)
+		guard.checker.claims.stored.Store(&test.claims)
+		refusal := errors.Join(newExclusionError(guard.GetID()), newHandOverError(editor.Generation), system.ErrRemoved)
+		err := guard.CheckRefusal(&transport.RemoteError{Causes: transport.ListErrorCodes(refusal)})
+		if !errors.Is(err, test.expected) || IsHandedOver(directory) {
+			t.Errorf("%s: CheckRefusal = %v and IsHandedOver = %t, expected %v and false", name, err, IsHandedOver(directory), test.expected)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func (w wait) describe() string {
 	case w.reason == reasonUncheckedWitness:
 		awaited = fmt.Sprintf("until nodes %v have compared their own disks with the repository, or for %v", w.nodes, jointStartTimeout)
 	case w.reason == reasonLaterNodes:
-		awaited = fmt.Sprintf("until nodes %v have stopped; stop them if this lasts", w.nodes)
+		awaited = fmt.Sprintf("until nodes %v have stopped and their leases have ended; stop them if this lasts", w.nodes)
 	case w.reason == reasonLaterGeneration:
 		awaited = "for an operator; the cluster continues from before the restore, so start this server on an empty data directory, or all nodes on later copies"
 	case w.reason == reasonObservation:

@@ -85,7 +85,7 @@ func (c *Claimant) runOperation(current *topology.Topology) (outcome result) {
 			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), RecoveryTerm: c.core.recoveryTerm,
 		})
 	case operationLeave:
-		outcome.err = c.leaveScope(witness.GetScope(current))
+		outcome.err = c.leaveScope(store, current)
 	}
 	return outcome
 }
@@ -121,12 +121,20 @@ func (c *Claimant) putDocument(key string, contents any) error {
 	return c.term.Update(system.Update{Puts: []system.Put{{Key: key, Value: value}}})
 }
 
-func (c *Claimant) leaveScope(scope witness.Scope) error {
+func (c *Claimant) leaveScope(store witness.Store, current *topology.Topology) error {
 	// A new scope would free the replaced nodes from the fence of the recovery.
 	if winner := c.core.winner; winner.RecoveryTerm > c.core.recoveryTerm && c.isSeparatedFrom(winner.Coordinator) {
 		return errReplaced
 	}
-	return c.putDocument(witness.ScopeKey, scope.NewSuccessor(fault.Now()))
+	// The same holds for the nodes that an accepted disk has abandoned.
+	fence, err := store.ReadValue(c.term.Context(), store.GetFenceName())
+	if fence.AbandonsTopology(current) {
+		return witness.ErrAbandoned
+	}
+	if err != nil && !errors.Is(err, base.ErrCorrupt) {
+		return err
+	}
+	return c.putDocument(witness.ScopeKey, witness.GetScope(current).NewSuccessor(fault.Now()))
 }
 
 // waitUntil returns once isDone, which runs with the mutex held, is true. isChanged is false in its first call.

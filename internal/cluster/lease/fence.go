@@ -24,8 +24,8 @@ const (
 	fenceAlignmentInterval = 10 * time.Second
 	// fenceDuration also covers clock rates that differ by 5%, with a margin.
 	fenceDuration = leaseDuration*21/20 + 2*time.Second
-	// reformedFenceDuration replaces it if the absent nodes may have a coordinator of their own.
-	reformedFenceDuration = (maxReformCheckAge + leaseDuration) * 21 / 20
+	// ReformedFenceDuration replaces it if the absent nodes may have a coordinator of their own.
+	ReformedFenceDuration = (maxReformCheckAge + leaseDuration) * 21 / 20
 )
 
 // fence says which nodes get no lease from the repository.
@@ -59,10 +59,15 @@ func (h *Holder) readFence(ctx context.Context, current *topology.Topology) (fen
 	return h.readFenceWithTimeout(ctx, current, witness.Timeout)
 }
 
-// readFenceWithTimeout may return an earlier fence than the newest together with an error.
+// readFenceWithTimeout may return an earlier fence than the newest together with an error. That is
+// witness.ErrAbandoned if the fence has given up the history of current.
 func (h *Holder) readFenceWithTimeout(ctx context.Context, current *topology.Topology, timeout time.Duration) (published fence, err error) {
 	store := h.Witness.GetStore(current).WithTimeout(timeout)
 	value, err := store.ReadValue(driver.WithStallTimeout(ctx, timeout), store.GetFenceName())
+	if value.AbandonsTopology(current) {
+		h.reformCheck.storeResult(time.Now(), witness.ErrAbandoned)
+		return fence{}, witness.ErrAbandoned
+	}
 	if value.Version != "" {
 		_, scanErr := fmt.Sscanf(value.Version, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
 		err = cmp.Or(err, scanErr)
@@ -105,7 +110,7 @@ func (g *Grantor) FenceAbsentNodes(ctx context.Context, lostNodes []base.NodeID,
 	}
 	duration := fenceDuration
 	if g.GetTopology().GetShard(topology.SystemShard).RecoveredReplica != 0 {
-		duration = reformedFenceDuration
+		duration = ReformedFenceDuration
 	}
 	if err := syncutil.Sleep(ctx, duration); err != nil {
 		return err

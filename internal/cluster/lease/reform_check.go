@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,6 +66,14 @@ func (r *reformCheck) hasEndedCheck(minStartTime time.Time) bool {
 	return r.endedCheckTime.After(minStartTime)
 }
 
+// needsRead reports whether even a whole cluster must read the fence. An accepted disk waits for a coordinator that runs,
+// but may have abandoned it before its first check, or during a gap between two.
+func (r *reformCheck) needsRead(now time.Time) bool {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	return !r.endedCheckTime.After(now.Add(-maxReformCheckAge)) || errors.Is(r.err, witness.ErrAbandoned)
+}
+
 // GetFenceError returns the last result of CheckFence, and does no I/O.
 func (g *Grantor) GetFenceError() error {
 	check := &g.holder.reformCheck
@@ -87,9 +96,9 @@ func (h *Holder) isClusterWhole() bool {
 }
 
 // CheckFence fails if the repository shows that `shard recover` has re-formed the system group from
-// a voter that this node cannot reach. It waits for a check that is at most maxReformCheckAge old. An
-// unreachable repository keeps the last result, because its outage together with that of one voter must not
-// stop the cluster.
+// a voter that this node cannot reach, or that `node accept-disk` has abandoned this history. It waits for a check
+// that is at most maxReformCheckAge old. An unreachable repository keeps the last result, because its outage together
+// with that of one voter must not stop the cluster.
 func (g *Grantor) CheckFence() error {
 	check, minStartTime := &g.holder.reformCheck, time.Now().Add(-maxReformCheckAge)
 	g.holder.startReformCheck()
@@ -132,7 +141,7 @@ func (h *Holder) startReformCheck() {
 		// After a freeze of the process, this check is too old for the next caller.
 		check.checkTime = startTime.Add(min(time.Since(startTime), health.DirectPingTimeout+fenceReadTimeout))
 	}()
-	if h.isClusterWhole() {
+	if !check.needsRead(startTime) && h.isClusterWhole() {
 		check.storeResult(startTime, nil)
 		check.markAsEnded(startTime)
 		return

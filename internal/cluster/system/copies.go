@@ -8,12 +8,17 @@ import (
 // copyVersionGap exceeds the number of topology changes between the copies of two disks.
 const copyVersionGap = 1 << 16
 
+// ComputeVersionAfterCopy returns a version above those of later copies than current. The clock makes it also exceed
+// the versions that followed an earlier start from the same copies.
+func ComputeVersionAfterCopy(current *topology.Topology) uint64 {
+	return max(current.Version, uint64(max(fault.Now().UnixMilli(), 0))) + copyVersionGap
+}
+
 // supersedeLaterCopies returns the first topology of a cluster that may have started from copies of its disks. It
 // replaces that of a disk which was copied later than those of the system group.
 func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *topology.Topology {
 	editor := current.Edit()
-	// The clock makes it exceed the versions that followed an earlier start from the same copies.
-	editor.SkipVersions(max(current.Version, uint64(max(fault.Now().UnixMilli(), 0))) - current.Version + copyVersionGap)
+	editor.SkipVersions(ComputeVersionAfterCopy(current) - current.Version)
 	if isFork {
 		editor.SetDocument(formerRepositoriesKey, nil)
 		// Each node registers with its own addresses.

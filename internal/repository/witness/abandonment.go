@@ -1,0 +1,47 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// An abandonment is the fence of an accepted disk against the nodes that joined after its state. It has no author, and its
+// body is the disk's last node id. Earlier releases take it for the fence of a coordinator that they cannot reach.
+const abandonmentFormat = "%020d-0-0"
+
+// ErrAbandoned means that the fence excludes the whole history of a topology.
+var ErrAbandoned = errors.New("earlier disks were accepted in the absence of this node, which gave up its data; start it on an empty data directory, " +
+	"or, only to continue from that data, stop all nodes and run `stillpoint node accept-disk` on those that have it")
+
+// parseAbandonment returns zeros unless the fence v is an abandonment.
+func (v Value) parseAbandonment() (version, lastNodeID uint64) {
+	lastNodeID, err := strconv.ParseUint(string(v.Body), 10, 32)
+	if err == nil {
+		_, _ = fmt.Sscanf(v.Version, abandonmentFormat, &version) // A failure leaves version 0.
+	}
+	return version, lastNodeID
+}
+
+// AbandonsTopology reports whether the fence v has given up the history of current.
+func (v Value) AbandonsTopology(current *topology.Topology) bool {
+	version, lastNodeID := v.parseAbandonment()
+	return current.Version < version && uint64(current.LastNodeID) > lastNodeID
+}
+
+// WriteAbandonment fences every topology below version that has nodes after lastNodeID. It keeps an abandonment above
+// diskVersion, because the accepted cluster may already run on a version between the two.
+func (s Store) WriteAbandonment(ctx context.Context, diskVersion, version uint64, lastNodeID base.NodeID) error {
+	stored, err := s.ReadValue(ctx, s.GetFenceName())
+	if err != nil && !errors.Is(err, base.ErrCorrupt) {
+		return err
+	}
+	if storedVersion, _ := stored.parseAbandonment(); storedVersion > diskVersion {
+		return nil
+	}
+	return s.WriteValue(ctx, s.GetFenceName(), Value{Version: fmt.Sprintf(abandonmentFormat, version), Body: strconv.AppendUint(nil, uint64(lastNodeID), 10)})
+}

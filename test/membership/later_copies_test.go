@@ -46,6 +46,28 @@ func TestAcceptedCopiesKeepTheirDecisionsAcrossRestarts(t *testing.T) {
 	r.expectReturn("last")
 }
 
+func TestAcceptedMajorityServesWhileAnotherCopyWaits(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	r.restoreAllVolumes()
+	r.Must(r.StartNodes())
+	for _, node := range r.Nodes() {
+		waitForLog(t, node, "were rolled back together")
+	}
+	// The copies are from one instant, so any majority has every committed entry.
+	accepted, waiting := r.Nodes()[1:], r.Nodes()[0]
+	servingCount := countLogLines(waiting, "msg=serving")
+	r.startUntilServing(func() { r.acceptDisks(accepted...) }, accepted...)
+	r.expectKeys("old")
+	r.writeKeys("accepted")
+	if countLogLines(waiting, "msg=serving") != servingCount {
+		t.Fatal("the third node serves, expected it to wait for its acceptance")
+	}
+	r.acceptDisks(waiting)
+	waitUntilChecked(t, r.Cluster)
+	r.expectKeys("accepted")
+}
+
 func TestNodesThatJoinedAfterTheCopiesStopBeforeThoseServe(t *testing.T) {
 	t.Parallel()
 	checkRollbackBesideLaterNodes(t, true)

@@ -1,10 +1,13 @@
 package membership
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -30,4 +33,25 @@ func TestSystemGroupIsReformedOnlyOnceItsSilentNodesAreNamed(t *testing.T) {
 		defer node.Kill()
 	}
 	c.MustRun(strings.Fields(expectedCommand)...)
+}
+
+// To the survivor, the running side looks like stopped nodes. To that side, it looks like a failed node and an outage of the repository.
+func TestKnownIssueNamedNodesThatRunWithoutTheRepositoryAcknowledgeWrites(t *testing.T) {
+	t.Parallel()
+	c := partitionedCluster{Cluster: clustertest.Start(t, devcluster.Options{}, "faults"), t: t, key: "key"}
+	c.MustCreateSnapshot()
+	survivor := c.FindNode(3)
+	c.isolateNodes(func(node *devcluster.Node) bool { return node != survivor })
+	for _, node := range c.isolated {
+		c.SetFaultPlan(node, fault.Plan{Points: []fault.Point{repositoryOutage}, Links: []fault.Link{{Peer: survivor.ID(), DropPercent: 100}}})
+		defer node.Kill()
+	}
+	c.MustRun("shard", "recover", "--yes", "--admin", survivor.AdminAddress, "--stopped-nodes", "1,2")
+	var violation error
+	for deadline := time.Now().Add(20 * time.Second); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if c.runOnIsolatedNodes("SET", c.key, "lost") == nil {
+			violation = errors.New("a replaced node has acknowledged a write")
+		}
+	}
+	testkit.ExpectFailure(t, violation, "^a replaced node has acknowledged a write$")
 }

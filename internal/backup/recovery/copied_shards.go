@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -31,6 +32,8 @@ const (
 	markerCallTimeout = time.Second
 	// scheduleCallTimeout covers the calls of other nodes before this one.
 	scheduleCallTimeout = 30 * time.Second
+	// startingNodeTimeout is how long after its election a coordinator waits for nodes whose disks are not admitted yet.
+	startingNodeTimeout = 20 * time.Second
 	// replayTimeout bounds the wait for the local replicas to apply their logs, which a damaged one never does.
 	replayTimeout      = 5 * time.Second
 	replayPollInterval = 5 * time.Millisecond
@@ -52,6 +55,9 @@ type markerState struct {
 	EvidenceMillis int64
 	// TopologyVersion is at least that of the topology with which the marker was cleared.
 	TopologyVersion uint64
+
+	// isStarting is set by the caller for a node that has not started its replicas, and so counts like one that is down.
+	isStarting bool
 }
 
 // markerStates has an entry for each node that has answered.
@@ -66,7 +72,7 @@ func (states markerStates) classifyShard(current *topology.Topology, shard base.
 	}
 	for _, node := range nodes {
 		switch state, hasAnswered := states[node]; {
-		case node > lastNodeID:
+		case node > lastNodeID, state.isStarting:
 		case hasAnswered && state.LastNodeID == 0:
 			return false, 0
 		case !hasAnswered && current.IsUp(node):
@@ -128,13 +134,18 @@ func (s *Service) collectMarkerStates(ctx context.Context, current *topology.Top
 	for _, shard := range shards {
 		nodes = append(nodes, listReplicaNodes(current, shard)...)
 	}
-	return queryMarkerStates(current, s.Member.GetID(), slices.Compact(slices.Sorted(slices.Values(nodes))), func(relay, node base.NodeID) (markerState, error) {
+	coordinator := s.Member.GetCoordinator()
+	skipsStartingNodes := coordinator != nil && time.Since(coordinator.ElectionTime) >= startingNodeTimeout
+	return queryMarkerStates(current, s.Member.GetID(), slices.Compact(slices.Sorted(slices.Values(nodes))), func(relay, node base.NodeID) (state markerState, err error) {
 		ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
 		defer cancel()
 		if relay != 0 {
 			return system.CallThrough(ctx, s.Transport, relay, node, markerMethod, struct{}{})
 		}
-		return markerMethod.Call(ctx, s.Transport, node, struct{}{})
+		if state, err = markerMethod.Call(ctx, s.Transport, node, struct{}{}); skipsStartingNodes && errors.Is(err, transport.ErrNoHandler) {
+			return markerState{isStarting: true}, nil
+		}
+		return state, err
 	})
 }
 
@@ -154,7 +165,7 @@ func queryMarkerStates(current *topology.Topology, self base.NodeID, nodes []bas
 		return silentNodes
 	}
 	silentNodes := addStates(0, nodes)
-	if relays := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(node base.NodeID) bool { return node == self }); len(silentNodes) > 0 && len(relays) > 0 {
+	if relays := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(node base.NodeID) bool { return node == self || states[node].isStarting }); len(silentNodes) > 0 && len(relays) > 0 {
 		addStates(relays[rand.IntN(len(relays))], silentNodes)
 	}
 	return states

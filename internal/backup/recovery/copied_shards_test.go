@@ -77,6 +77,7 @@ func TestOnlyAShardWithoutARunningOriginalIsCopied(t *testing.T) {
 		{markerStates{1: copied, 2: copied, 3: {}}, false, 0},
 		{markerStates{1: copied, 3: copied, 4: {}}, true, 0},
 		{markerStates{1: copied, 2: copied}, true, 3},
+		{markerStates{1: copied, 2: copied, 3: {isStarting: true}}, true, 0},
 		{markerStates{}, false, 0},
 		{markerStates{1: final, 3: final}, false, 0},
 		{markerStates{1: final, 3: copied}, true, 0},

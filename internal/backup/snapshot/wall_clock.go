@@ -23,6 +23,8 @@ type timeBounds struct {
 	earliest, latest time.Time
 	// isLocalOnly is the result of multiraft.Host.IsTimeLocalOnly.
 	isLocalOnly bool
+	// neighborTime is the result of multiraft.Host.GetNeighborTime.
+	neighborTime time.Time
 }
 
 // wallClock selects the time that dates cuts and drives the schedule.
@@ -54,7 +56,7 @@ func (w *wallClock) selectTime(local catalog.Clock, bounds timeBounds) catalog.C
 		later = local.Wall
 	}
 	selected := bounds.earliest
-	if bounds.latest.Sub(bounds.earliest) > maxClockError && w.isLaterTimeCorrect(local, bounds.earliest, later) {
+	if bounds.latest.Sub(bounds.earliest) > maxClockError && w.isLaterTimeCorrect(local, bounds.earliest, later, bounds.neighborTime) {
 		selected = later
 	}
 	if local.Wall.Sub(selected).Abs() > maxClockError {
@@ -74,11 +76,14 @@ func (w *wallClock) selectTime(local catalog.Clock, bounds timeBounds) catalog.C
 	return local
 }
 
-// isLaterTimeCorrect decides between two clocks that disagree, and keeps that decision during the term. A clock before
-// recordedTime is wrong. Otherwise the local clock is used, unless its lead exceeds the time since recordedTime.
-func (w *wallClock) isLaterTimeCorrect(local catalog.Clock, earlier, later time.Time) bool {
-	if !w.previous.Wall.IsZero() {
-		expected := w.previous.Wall.Add(local.Monotonic - w.previous.Monotonic)
+// isLaterTimeCorrect decides between two clocks that disagree, by neighborTime unless that is zero. It otherwise keeps its decision
+// during the term. A clock before recordedTime is wrong, or else the local clock is used, unless its lead exceeds the time since recordedTime.
+func (w *wallClock) isLaterTimeCorrect(local catalog.Clock, earlier, later, neighborTime time.Time) bool {
+	expected := neighborTime
+	if expected.IsZero() && !w.previous.Wall.IsZero() {
+		expected = w.previous.Wall.Add(local.Monotonic - w.previous.Monotonic)
+	}
+	if !expected.IsZero() {
 		return later.Sub(expected).Abs() < earlier.Sub(expected).Abs()
 	}
 	return w.recordedTime.Sub(earlier) > maxClockError || later.Equal(local.Wall) && later.Sub(earlier) <= max(earlier.Sub(w.recordedTime), minTrustedLead)
@@ -97,5 +102,8 @@ func (c *coordinator) readClock() catalog.Clock {
 		return local
 	}
 	latestMillis := millis + c.config.Host.GetMaxTimeLagMillis(base.SystemGroup)
-	return c.wallClock.selectTime(local, timeBounds{time.UnixMilli(millis).UTC(), time.UnixMilli(latestMillis).UTC(), c.config.Host.IsTimeLocalOnly(base.SystemGroup)})
+	return c.wallClock.selectTime(local, timeBounds{
+		earliest: time.UnixMilli(millis).UTC(), latest: time.UnixMilli(latestMillis).UTC(),
+		isLocalOnly: c.config.Host.IsTimeLocalOnly(base.SystemGroup), neighborTime: c.config.Host.GetNeighborTime(base.SystemGroup),
+	})
 }

@@ -47,14 +47,32 @@ func TestSoleClockProvesOnlyTheMonotonicTimeSinceTheLastCut(t *testing.T) {
 	clock := wallClock{recordedTime: time.Unix(2e9, 0)}
 	for _, elapsed := range []time.Duration{0, time.Hour} {
 		now := clock.recordedTime.Add(lead + elapsed)
-		actual := clock.selectTime(catalog.Clock{Monotonic: time.Minute + elapsed, Wall: now}, timeBounds{now, now, true})
+		actual := clock.selectTime(catalog.Clock{Monotonic: time.Minute + elapsed, Wall: now}, timeBounds{earliest: now, latest: now, isLocalOnly: true})
 		if !actual.Wall.Equal(now) || actual.MaxWallLead != lead {
 			t.Fatalf("after %v, Wall = %v and MaxWallLead = %v, expected %v and %v", elapsed, actual.Wall, actual.MaxWallLead, now, lead)
 		}
 	}
 }
 
-// A correct local clock beside a peer that is 30 s behind gives the same readings.
+func TestOtherNodesDecideBetweenTheClocksOfTwoVoters(t *testing.T) {
+	now := time.Unix(2e9, 0)
+	for name, test := range map[string]struct{ local, earliest, latest time.Duration }{
+		"fast local clock": {30 * time.Second, 0, 30 * time.Second},
+		"slow local clock": {-30 * time.Second, -30 * time.Second, 0},
+		"fast peer":        {0, 0, 30 * time.Second},
+		"slow peer":        {0, -30 * time.Second, 0},
+	} {
+		clock := wallClock{recordedTime: now.Add(-time.Hour)}
+		local, bounds := catalog.Clock{Wall: now.Add(test.local)}, timeBounds{earliest: now.Add(test.earliest), latest: now.Add(test.latest)}
+		clock.selectTime(local, bounds) // No other node has been heard yet.
+		bounds.neighborTime = now
+		if selected := clock.selectTime(local, bounds); !selected.Wall.Equal(now) {
+			t.Errorf("%s: Wall is off by %v, expected 0", name, selected.Wall.Sub(now))
+		}
+	}
+}
+
+// The coordinator hears no third node. A correct local clock beside a peer that is 30 s behind gives the same readings.
 func TestKnownIssueCoordinatorFollowsItsFastClockBesideOneOtherVoter(t *testing.T) {
 	now := time.Unix(2e9, 0)
 	clock, localTime := wallClock{recordedTime: now.Add(-time.Second)}, now.Add(30*time.Second)

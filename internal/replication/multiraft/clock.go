@@ -23,6 +23,8 @@ const (
 	clockResolutionMillis = 25
 	// maxIgnoredLagMillis is the distance between two bounds that their resolution and a short round trip explain.
 	maxIgnoredLagMillis = clockToleranceMillis + clockResolutionMillis
+	// maxAgreementMillis is the distance between the bounds of a majority up to which its clocks agree.
+	maxAgreementMillis = 1000
 	// clockQueryGroup exists nowhere, so every release echoes an itemLeaderQuery for it as an itemResignation.
 	clockQueryGroup base.GroupID = math.MaxUint64
 )
@@ -133,6 +135,8 @@ type groupClock struct {
 	offset, upperOffset atomic.Int64
 	// isLocalOnly is set if the group should have other voters, and this process has heard no other clock.
 	isLocalOnly atomic.Bool
+	// neighborOffset is that of the neighborClock, or 0 unless a majority of its nodes agrees.
+	neighborOffset atomic.Int64
 }
 
 func (g *groupClock) read(now time.Duration, wallTime time.Time) (millis int64, isKnown bool) {
@@ -178,6 +182,7 @@ func (g *groupClock) update(members *membership, getBounds func(base.ReplicaID) 
 func (r *replica) updateClock() {
 	lacksVoters := len(r.membership.voters) == 1 && !r.target.IsUnreplicated
 	r.clock.isLocalOnly.Store(lacksVoters && !r.core.neighborClock.hasHeardPeer)
+	r.clock.neighborOffset.Store(r.core.neighborClock.getAgreedOffset())
 	if !lacksVoters {
 		r.clock.update(&r.membership, r.core.getClockOffset)
 		return
@@ -191,6 +196,14 @@ func (r *replica) updateClock() {
 type neighborClock struct {
 	groupClock
 	hasHeardPeer bool
+}
+
+// getAgreedOffset returns 0 unless a majority of at least two nodes agrees.
+func (c *neighborClock) getAgreedOffset() int64 {
+	if offset := c.offset.Load(); c.hasHeardPeer && isWithin(offset, c.upperOffset.Load(), maxAgreementMillis) {
+		return offset
+	}
+	return 0
 }
 
 func (t *peerTable) updateNeighborClock() {
@@ -272,6 +285,19 @@ func (h *Host) GetMaxTimeLagMillis(group base.GroupID) int64 {
 		return hosted.status.Load().clock.readMaxLag(time.Since(h.startTime), fault.Now())
 	}
 	return 0
+}
+
+// GetNeighborTime returns the time on which most of the nodes that this one hears agree, voters of group or not. It
+// is zero without such a majority, or without a replica of group. It takes no lock.
+func (h *Host) GetNeighborTime(group base.GroupID) time.Time {
+	if hosted := h.replicas.get(group); hosted != nil {
+		if clock := hosted.status.Load().clock; clock != nil {
+			if offset := clock.neighborOffset.Load(); offset != 0 {
+				return time.UnixMilli(time.Since(h.startTime).Milliseconds() + offset)
+			}
+		}
+	}
+	return time.Time{}
 }
 
 // IsTimeLocalOnly reports whether the time of a re-formed group is that of the local clock alone, because this

@@ -9,8 +9,11 @@
 **Fix.** The node that exports an intent reads its write set, and asks the leader of each participant. If one has no grant and has never applied the attempt, the copy gets a refusal
 in place of the intent. The format is unchanged, so every reader agrees.
 
-**What stays open.** A large transaction on more than three shards leaves its write set on only three. An intent on another shard still counts as committed, unless one of those three has one too.
+**The rest.** The first fix missed a large transaction on more than three shards, of which only three kept the write set. The other shards now keep it without the writes.
+Searching the healthy shards for a write set was rejected, because one lost node usually takes several shards with it, and the search then proves nothing.
+An intent that an earlier release has coordinated can still lack one, and the exporting node then logs its id.
 
-**Cost.** Up to 5 s of `LOADING`, for a participant that does not answer.
+**Cost.** Up to 5 s of `LOADING`, for a participant that does not answer. Each shard of such a transaction logs about 5 bytes for each participant: by calculation
+20 kB in all for 64 shards, and 5 MB at the limit of 1,000.
 
-**Test.** `TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted`, and the expected failure `TestKnownIssueSalvageCopyCannotCheckAnIntentWithoutAWriteSet`.
+**Tests.** `TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted`, `TestSalvageCopyFindsTheParticipantsOfEachIntentOfALargeTransaction`.

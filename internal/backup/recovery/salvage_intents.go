@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -27,8 +28,8 @@ type pendingAttempt struct {
 	set record.WriteSet
 }
 
-// listPendingAttempts reads records, a state of shard. It omits the intents without a write set.
-func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount int) (attempts []pendingAttempt, err error) {
+// listPendingAttempts reads records, a state of shard. uncheckedIDs has the intents without a write set, which an earlier release has coordinated.
+func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount int) (attempts []pendingAttempt, uncheckedIDs []TransactionID, err error) {
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	votes, err := kv.ReadVotes(records, startSlot)
 	pending := make(map[attemptID]kv.Vote)
@@ -38,7 +39,7 @@ func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount 
 		}
 	}
 	if err != nil || len(pending) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	err = record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
 		vote, isPending := pending[newAttemptID(evidence.ID, evidence.Attempt)]
@@ -47,9 +48,13 @@ func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount 
 		}
 		set, err := record.DecodeWriteSet(bytes.Clone(kv.OmitWrites(evidence.WriteSet, 0)))
 		attempts = append(attempts, pendingAttempt{loggedAttempt{Key: vote.Key, ID: vote.ID}, set})
+		delete(pending, convertAttemptKey(vote.Key))
 		return err
 	})
-	return attempts, err
+	for _, vote := range pending {
+		uncheckedIDs = append(uncheckedIDs, vote.ID)
+	}
+	return attempts, uncheckedIDs, err
 }
 
 // findUngrantedAttempts returns those of attempts that a participant with a majority has no grant of, and has never applied.
@@ -118,11 +123,14 @@ func (s *Service) findAbortedIntents(ctx context.Context, states map[base.GroupI
 		if !current.HasGroup(group) {
 			continue // The restore has ended.
 		}
-		pending, err := listPendingAttempts(records, group.Shard(), current.GetShardCount())
+		pending, uncheckedIDs, err := listPendingAttempts(records, group.Shard(), current.GetShardCount())
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		attempts = append(attempts, pending...)
+		if attempts = append(attempts, pending...); len(uncheckedIDs) > 0 {
+			s.Logger.Warn("the participants of undecided transactions are unknown, so the salvage copy counts each as committed if the shard of its id is lost",
+				"shard", group.Shard(), "ids", fmt.Sprintf("%q", uncheckedIDs))
+		}
 	}
 	isUngranted := s.search.findUngrantedAttempts(ctx, current, attempts)
 	return func(intent *record.Intent) bool { return isUngranted[newAttemptID(intent.ID, intent.Attempt)] }, ctx.Err()

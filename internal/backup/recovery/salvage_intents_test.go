@@ -1,12 +1,12 @@
 package recovery
 
 import (
-	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -49,7 +49,7 @@ func TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted(t *testing.
 
 			var states []record.VoteState
 			c.mustSucceed(c.readShard(base.NewGroupID(1, 2), func(records record.Scanner) error {
-				attempts, err := listPendingAttempts(records, 2, len(c.nodes))
+				attempts, _, err := listPendingAttempts(records, 2, len(c.nodes))
 				c.mustSucceed(err)
 				isUngranted := c.search.findUngrantedAttempts(t.Context(), editor.Topology, attempts)
 				startSlot, _ := base.GetSlotRange(2, len(c.nodes))
@@ -66,22 +66,29 @@ func TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted(t *testing.
 	}
 }
 
-// Only three shards of a large transaction keep its write set, and here none of those has been asked.
-func TestKnownIssueSalvageCopyCannotCheckAnIntentWithoutAWriteSet(t *testing.T) {
-	var violation error
+// The writes are too large for all four shards to keep.
+func TestSalvageCopyFindsTheParticipantsOfEachIntentOfALargeTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, sent := newRedoCluster(t, 0), parsePayment("{b}1 INCRBY {c} 5")
-		action := kv.Action{Kind: kv.ActionPrepare, Key: kv.NewAttemptKey(sent.id, record.Attempt{Term: 1, Sequence: 1}, 1), ID: sent.id}
-		action.Operations = kv.AppendTransactionOperation(nil, &sent.operations[0], 0)
-		_, err := c.executeCommand(base.NewGroupID(1, 2), kv.AppendAction(nil, &action))
-		c.mustSucceed(err)
-		c.mustSucceed(c.readShard(base.NewGroupID(1, 2), func(records record.Scanner) error {
-			attempts, err := listPendingAttempts(records, 2, len(c.nodes))
-			if len(attempts) == 0 {
-				violation = errors.New("no participant is asked about the intent")
+		c, value := newRedoCluster(t, 0), strings.Repeat("x", 8<<10)
+		c.sendPayment(parsePayment(fmt.Sprintf("{b}1 SET {a} %s SET {b} %[1]s SET {c} %[1]s SET {d} %[1]s", value)))
+		hadIntent := make(map[base.ShardID]bool)
+		for range 200 {
+			c.runEvents(1)
+			for shard := base.ShardID(1); int(shard) <= len(c.nodes); shard++ {
+				c.mustSucceed(c.readShard(base.NewGroupID(1, shard), func(records record.Scanner) error {
+					attempts, uncheckedIDs, err := listPendingAttempts(records, shard, len(c.nodes))
+					if len(uncheckedIDs) > 0 || len(attempts) > 0 && len(attempts[0].set.Parts) != len(c.nodes) {
+						t.Fatalf("shard %d has the unchecked ids %q and the attempts %+v, expected all participants", shard, uncheckedIDs, attempts)
+					}
+					if len(attempts) > 0 {
+						hadIntent[shard] = true
+					}
+					return err
+				}))
 			}
-			return err
-		}))
+		}
+		if len(hadIntent) != len(c.nodes) {
+			t.Errorf("shards with an intent = %v, expected all %d", hadIntent, len(c.nodes))
+		}
 	})
-	testkit.ExpectFailure(t, violation, "no participant is asked")
 }

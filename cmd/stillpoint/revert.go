@@ -145,7 +145,7 @@ func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Clie
 		}
 		_, _ = fmt.Fprintf(output, "%s:\t%d\nUnchanged:\t%d\nConflicts:\t%d\nNet change:\t%+d\n", label, result.RevertedKeyCount, result.UnchangedKeyCount, result.ConflictKeyCount, &result.NetChange)
 		if result.EarlierKeyCount > 0 {
-			_, _ = fmt.Fprintf(output, "Reverted earlier, and written since:\t%d\n", result.EarlierKeyCount)
+			_, _ = fmt.Fprintf(output, "Reverted earlier, and written since:\t%d (--overwrite reverts them again)\n", result.EarlierKeyCount)
 		}
 	})
 	if err == nil && result.ConflictKeyCount > 0 {

@@ -12,4 +12,4 @@
 
 **Faults of the second fix,** found by another such model. A key whose own id had failed was reverted under a random one, which no repetition found; tries are now numbered (`TestRepeatedRevertRemembersAKeyThatNeededSeveralTries`). The id of a batch could expire before those of a later run, so `--overwrite` always reads those of the parts.
 
-**Cost.** The same revert cannot be redone within `--transaction-retention`. Choose another `--to`.
+**Fault of the third fix.** The same revert could not be redone within `--transaction-retention`; see 2241.

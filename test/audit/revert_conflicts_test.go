@@ -112,9 +112,29 @@ func TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong(t *testing.T) {
 	if result := f.revertKeys(func() {}); result.ConflictKeyCount != 1 || result.EarlierKeyCount != 2 || result.RevertedKeyCount != 0 {
 		t.Errorf("result = %+v, expected key:3 as a conflict, and key:4 and key:5 as reverted earlier", result)
 	}
-	f.Overwrites, f.KeysPerSecond = true, 15
-	if result := f.revertKeys(func() {}); result.RevertedKeyCount != 1 || f.client.Get(t.Context(), "key:4").Val() != "later" {
-		t.Errorf("result with Overwrites and another rate = %+v, expected only key:3 to be reverted", result)
+	f.KeysPerSecond = 15
+	if result := f.revertKeys(func() {}); result.EarlierKeyCount != 2 || f.client.Get(t.Context(), "key:4").Val() != "later" {
+		t.Errorf("result with another rate = %+v, expected key:4 and key:5 to stay", result)
+	}
+}
+
+func TestRepeatedRevertRecordsAndOverwritesTheWritesSinceTheLastRun(t *testing.T) {
+	f, path := newRevertFixture(t, 0), filepath.Join(t.TempDir(), "conflicts")
+	f.Overwrites = true
+	f.revertKeys(func() {})
+	for run, value := range []string{"deposit", "bad", "deposit"} {
+		file, err := revert.OpenConflictsFile(path)
+		f.Must(err)
+		f.Conflicts = file
+		f.Must(f.client.Set(t.Context(), "key:4", value, 0).Err())
+		result := f.revertKeys(func() {})
+		f.Must(file.Close())
+		data, _ := os.ReadFile(path)
+		lines := strings.Split(strings.TrimSpace(string(data)), "\n")
+		isRecorded := len(lines) == run+1 && strings.HasSuffix(lines[run], fmt.Sprintf(`"live":{"value":%q},"is_overwritten":true}`, value))
+		if !isRecorded || result.OverwrittenKeyCount != 1 || f.client.Get(t.Context(), "key:4").Val() != "good" {
+			t.Fatalf("result = %+v with the conflicts %s, expected the value %q of key:4 to be recorded and reverted", result, data, value)
+		}
 	}
 }
 
@@ -123,6 +143,7 @@ func TestRepeatedRevertRemembersAKeyThatNeededSeveralTries(t *testing.T) {
 	f.Overwrites, f.raceCount = true, 4
 	f.revertKeys(func() { f.client.Set(t.Context(), "key:0", rand.Text(), 0) })
 	f.Must(f.client.Set(t.Context(), "key:0", "deposit", 0).Err())
+	f.Overwrites = false
 	if result := f.revertKeys(func() {}); result.EarlierKeyCount != 1 || f.client.Get(t.Context(), "key:0").Val() != "deposit" {
 		t.Errorf("result = %+v, expected key:0 to keep its deposit", result)
 	}

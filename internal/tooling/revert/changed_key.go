@@ -17,7 +17,7 @@ const (
 	stateGood
 	// stateBad is the value and the expiry time of Options.To.
 	stateBad
-	// stateRevertedEarlier is a write that followed the revert of the key by an earlier run.
+	// stateRevertedEarlier is a write that followed the revert of the key by an earlier run, without Options.Overwrites.
 	stateRevertedEarlier
 )
 

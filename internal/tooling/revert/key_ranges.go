@@ -101,7 +101,7 @@ func (p *pass) findEarlierReverts(ctx context.Context, keys *batch) error {
 	ranges := []keyRange{keys.keyRange}
 	statuses, err := p.readStatuses(ctx, ranges)
 	keys.isIDUsed = statuses[0].tryCount > 0
-	// The id of the whole batch can expire before those of a later run, and Overwrites would then discard a write.
+	// The id of the whole batch can expire before those of a later run, and Overwrites would then discard a write unrecorded.
 	if err == nil && !statuses[0].isCommitted && (keys.isIDUsed || p.Overwrites) {
 		ranges = nil
 		keys.visitRanges(func(part keyRange) bool {

@@ -53,7 +53,7 @@ func (t timeRange) matchesExpiry(value *record.Value, ttlMillis int64) bool {
 }
 
 // classifyKeys reads keys from the cluster, and sets their states.
-func classifyKeys(ctx context.Context, client *batchclient.Client, clock clusterClock, keys []*changedKey) error {
+func classifyKeys(ctx context.Context, client *batchclient.Client, clock clusterClock, keys []*changedKey, overwrites bool) error {
 	requests := make([]*batchclient.Request, 0, 2*len(keys))
 	for _, key := range keys {
 		for _, commandName := range []string{"get", "pttl"} {
@@ -86,6 +86,8 @@ func classifyKeys(ctx context.Context, client *batchclient.Client, clock cluster
 		switch {
 		case hasState(key.from) && (key.live == nil || !isBad || key.wasReverted):
 			key.state = stateGood
+		case key.wasReverted && overwrites:
+			key.state = stateConflict // Even the state of Options.To is a client's write, which the conflicts file must have.
 		case key.wasReverted:
 			key.state = stateRevertedEarlier
 		case isBad:

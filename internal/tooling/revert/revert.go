@@ -52,7 +52,8 @@ type Result struct {
 	RevertedKeyCount  int64 `json:"reverted_key_count"`
 	UnchangedKeyCount int64 `json:"unchanged_key_count"`
 	ConflictKeyCount  int64 `json:"conflict_key_count"`
-	// EarlierKeyCount counts the keys that an earlier run has reverted, and that were written since.
+	// EarlierKeyCount counts the keys that an earlier run has reverted, and that were written since. With
+	// Options.Overwrites they are conflicts instead.
 	EarlierKeyCount int64 `json:"earlier_key_count"`
 	// OverwrittenKeyCount counts the reverted keys that were conflicts.
 	OverwrittenKeyCount int64 `json:"overwritten_key_count"`
@@ -170,7 +171,7 @@ func (p *pass) revertPart(ctx context.Context, whole *batch, part keyRange) erro
 		if err := p.limiter.WaitN(ctx, len(keys)); err != nil {
 			return err
 		}
-		if err := classifyKeys(ctx, p.client, p.clock, keys); err != nil {
+		if err := classifyKeys(ctx, p.client, p.clock, keys, p.Overwrites); err != nil {
 			return err
 		}
 		if err := p.writeConflicts(keys); err != nil {

@@ -81,6 +81,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 			after, err = openCompleteCut(ctx, source, *next, before)
 		}
 		if err == nil {
+			options.Changes.WasListed = cuts.newEarlierCuts(ctx, before.Manifest).hasCommit
 			err = contents.WriteFeedLines(ctx, before, after, options.Changes, output)
 		}
 		if err != nil {

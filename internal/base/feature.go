@@ -53,6 +53,12 @@ const (
 	// FeatureExpiryGuards is the guard IFEXPIRESAT of a TXN.
 	FeatureExpiryGuards Feature = 5
 
+	// FeatureStartCheck is the comparison of the transactions of a restarted shard with those of the others.
+	FeatureStartCheck Feature = 5
+
+	// FeatureSettledTotal is the computation of the transaction checksum without a barrier.
+	FeatureSettledTotal Feature = 5
+
 	// FeatureCutTimes is the scheduled time in manifests, and the last verification in statements.
 	FeatureCutTimes Feature = 4
 

@@ -41,7 +41,7 @@ func (m *Member) SetCopyHandler(handleCopy func(isFinal bool) error) {
 func (m *Member) ReportStop() { m.reporter.ReportStop() }
 
 // SetCopyMarkerSource calls [health.Reporter.SetCopyMarkerSource].
-func (m *Member) SetCopyMarkerSource(isCopyMarked func() bool) {
+func (m *Member) SetCopyMarkerSource(isCopyMarked func(base.GroupID) bool) {
 	m.reporter.SetCopyMarkerSource(isCopyMarked)
 }
 

@@ -10,5 +10,8 @@
 
 **Test.** `TestRecoveryEndsIfANodeFindsDamageInItsCut`.
 
-**What stays open.** With round trips of 80 ms, no checksum round succeeds, and recovered shards need `--accept-partial`. A round is a barrier, and a longer hold would break
-the bound of 100 ms on the shards that serve. `TestKnownIssueChecksumRoundsFailWithRoundTripsOf80Milliseconds` shows it.
+**Slow links.** With round trips of 80 ms, no checksum round succeeded, and recovered shards needed `--accept-partial`. A round is a barrier, and a longer hold would break
+the bound of 100 ms on the shards that serve. After a failed round, the coordinator now computes the total without a barrier (`recovery/settled_total.go`): each shard subtracts
+the terms of the attempts that started after a first pass, and two equal passes show one instant. Pausing transactions instead would have refused payments on healthy shards.
+Classing attempts by their time would have trusted clocks. It costs the 10 s of the failed round and at least three reads of all evidence, and needs cluster version 5.
+The tests are `TestRecoveredShardsServeWithRoundTripsOf80Milliseconds` and `TestSettledTotalIsExactUnderLoad`.

@@ -2,4 +2,4 @@
 
 **Found by** an independent model that compared the documents with the promises.
 
-**State: open.** The feed no longer misses an id silently. The race of a takeover with a claim and the repeated ids of the feed have expected-failure tests. Transactions that `shard recover` cannot complete, reads beside a frozen node, the locks of a pending transaction and separate reads of two keys have not been worked on.
+**State: open.** The feed no longer misses an id silently. The race of a takeover with a claim has an expected-failure test. The repeated ids of the feed are fixed (2240). Transactions that `shard recover` cannot complete and the locks of a pending transaction are limits (2242). Reads beside a frozen node and separate reads of two keys have not been worked on.

@@ -255,7 +255,7 @@ func TestOperatorLetsRecoveredShardsServeIfChecksumRoundsFail(t *testing.T) {
 	setAtomically(t, c, "1", keys...)
 	killNodes(c, 3)
 	for _, id := range []base.NodeID{1, 2} {
-		c.SetFaultPoints(c.FindNode(id), fault.Point{Name: "recovery_point.member.acquire", Action: fault.ActionFail})
+		c.SetFaultPoints(c.FindNode(id), fault.Point{Name: "recovery_point.member.acquire", Action: fault.ActionFail}, fault.Point{Name: "recovery.read_sums", Action: fault.ActionFail})
 	}
 	recovered := startRecovery(t, c)
 	waitForReport(t, c)

@@ -60,22 +60,13 @@ func TestLimitRecoveryAppliesAndNamesADebitThatALaterLeaderDeclined(t *testing.T
 	testkit.ExpectFailure(t, violation, "the declined debit is COMMITTED")
 }
 
-func TestKnownIssueChecksumRoundsFailWithRoundTripsOf80Milliseconds(t *testing.T) {
+func TestRecoveredShardsServeWithRoundTripsOf80Milliseconds(t *testing.T) {
 	t.Parallel()
 	c := startUnreplicatedCluster(t)
+	keys := []string{findHashTag(c, 1), findHashTag(c, 3)}
+	setAtomically(t, c, "1", keys...)
 	killNodes(c, 3)
 	c.SetFaultPlan(c.FindNode(2), fault.Plan{Links: []fault.Link{{Delay: 40 * time.Millisecond}}}) // It applies in both directions.
-	recovered := startRecovery(t, c)
-	waitForReport(t, c)
-	var violation error
-	testkit.WaitUntil(t, "the end of a checksum round", func() bool {
-		report := mustReadLastReport(t, c)
-		if report.ChecksumError != "" {
-			violation = errors.New(report.ChecksumError)
-		}
-		return report.IsFinal || violation != nil
-	})
-	c.SetFaultPlan(c.FindNode(2), fault.Plan{})
-	c.Must(<-recovered)
-	testkit.ExpectFailure(t, violation, "compute the transaction checksum")
+	c.Must(<-startRecovery(t, c))
+	c.Must(checkAtomicity(t, c, keys...))
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -23,6 +25,8 @@ type unalignedCopies struct {
 	unrelatedNode *devcluster.Node
 	// keys has one of laterNode first.
 	keys []string
+	// otherKey is on neither unrelatedNode nor the nodes of keys.
+	otherKey string
 }
 
 func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
@@ -32,7 +36,7 @@ func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
 	u := unalignedCopies{rollback: rollback{Cluster: c, t: t}}
 	u.laterNode = c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(voters, node.ID()) })]
 	u.keys = []string{findHashTag(c, u.laterNode.ID()), findHashTag(c, voters[0])}
-	u.unrelatedNode = c.FindNode(voters[2])
+	u.unrelatedNode, u.otherKey = c.FindNode(voters[2]), findHashTag(c, voters[1])
 	u.copyAroundTransaction(value)
 	return u
 }
@@ -203,8 +207,8 @@ func TestSecondLossWhileCutsArePartialGetsItsOwnRedo(t *testing.T) {
 	expectCut(t, u.Cluster, false)
 }
 
-// A shard that stays down prevents the checksum round, which normally ends this state within a second.
-func TestLimitVolumeSnapshotsServeHalfATransactionBeforeTheirChecksum(t *testing.T) {
+// A shard that stays down prevents the checksum round and the redo.
+func TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, "1")
 	u.deleteRecords()
@@ -214,5 +218,76 @@ func TestLimitVolumeSnapshotsServeHalfATransactionBeforeTheirChecksum(t *testing
 			u.Must(node.Start())
 		}
 	}
-	testkit.ExpectFailure(t, checkAtomicity(t, u.Cluster, u.keys...), "of the transaction's keys .* exist")
+	client := u.NewClient()
+	expectRefusal := func() {
+		if values, err := client.Do(t.Context(), "TXN", "read", "GET", u.keys[0], "GET", u.keys[1]).Result(); err == nil {
+			t.Fatalf("the transaction's keys have the values %v, expected a refusal", values)
+		}
+	}
+	testkit.WaitUntil(t, "the mismatch", func() bool {
+		expectRefusal()
+		return slices.ContainsFunc(u.Nodes(), func(node *devcluster.Node) bool {
+			return strings.Contains(node.ReadLogTail(100), "restarted shards have part of a transaction")
+		})
+	})
+	clustertest.WaitUntil(t, func() error { return client.Set(t.Context(), u.otherKey, "1", 0).Err() })
+	expectRefusal()
+	u.Must(u.unrelatedNode.Start())
+	u.expectValues("1", "1")
+}
+
+// expectValues waits until a read of both keys succeeds.
+func (u unalignedCopies) expectValues(expected ...string) {
+	u.t.Helper()
+	client := u.NewClient()
+	clustertest.WaitUntil(u.t, func() error {
+		values, err := client.Do(u.t.Context(), "TXN", "read", "GET", u.keys[0], "GET", u.keys[1]).Slice()
+		if err == nil && (values[0] != expected[0] || values[1] != expected[1]) {
+			u.t.Fatalf("values = %v, expected %v", values, expected)
+		}
+		return err
+	})
+}
+
+// The shard that lacks the transaction serves while the other is down, so its later write must stay.
+func TestLateRedoKeepsAWriteFromBeforeTheLastRestart(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	u.deleteRecords()
+	for _, node := range u.Nodes() {
+		u.restoreVolume(node, node.DataDirectory+"-copy")
+		if node != u.laterNode {
+			u.Must(node.Start())
+		}
+	}
+	client := u.NewClient()
+	clustertest.WaitUntil(t, func() error { return client.Set(t.Context(), u.keys[1], "later", 0).Err() })
+	killNodes(u.Cluster, 1, 2, 3, 4)
+	u.Must(u.StartNodes())
+	u.acceptPartialTransaction()
+	u.expectValues("1", "later")
+}
+
+// The total does not say which shards have part of a transaction.
+func TestLimitLateRedoStopsAnUnrelatedShard(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	u.deleteRecords()
+	for _, node := range u.Nodes() {
+		u.restoreVolume(node, node.DataDirectory+"-copy")
+		if node != u.laterNode {
+			u.Must(node.Start())
+			u.SetFaultPoints(node, fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
+		}
+	}
+	client := u.NewClient()
+	clustertest.WaitUntil(t, func() error { return client.Set(t.Context(), u.otherKey, "1", 0).Err() })
+	u.Must(u.laterNode.Start())
+	waitForReport(t, u.Cluster)
+	var violation error
+	testkit.WaitUntil(t, "a refusal, or the end of the redo", func() bool {
+		violation = client.Get(t.Context(), u.otherKey).Err()
+		return strings.Contains(fmt.Sprint(violation), "is completing the transactions") || mustReadLastReport(t, u.Cluster).IsFinal
+	})
+	testkit.ExpectFailure(t, violation, "^TRYAGAIN .* is completing the transactions")
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -68,9 +69,16 @@ func (s *Service) needsCheck(current *topology.Topology) bool {
 
 // computeTotal returns the total of the current generation at an instant after the call.
 func (s *Service) computeTotal(ctx context.Context, generation base.Generation) (record.Checksum, error) {
-	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+	roundContext, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
-	round, err := s.Snapshots.ComputeChecksum(ctx)
+	round, err := s.Snapshots.ComputeChecksum(roundContext)
+	if err != nil && ctx.Err() == nil && s.Member.GetTopology().ClusterVersion.Supports(base.FeatureSettledTotal) {
+		total, settledErr := s.computeTotalWithoutBarrier(ctx, generation)
+		if settledErr == nil {
+			return total, nil
+		}
+		err = fmt.Errorf("%w; without a barrier: %w", err, settledErr)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -29,6 +29,8 @@ type CopyMarker struct {
 	lastNodeID atomic.Uint32
 	// isFinal means that the copy has the last state of its node. It does not change once replication has started.
 	isFinal bool
+	// gate covers the copies that look like the original after a power loss.
+	gate startGate
 }
 
 // LoadCopyMarker reads the marker of a node that has joined a cluster.
@@ -83,10 +85,26 @@ func (m *CopyMarker) IsRedoPending(group base.GroupID) bool {
 	return m.IsSet() || m.getTopology().IsRedoPending(group)
 }
 
+// IsSilent is kv.Config.IsRedoPending. It adds the shards whose start check has not ended.
+func (m *CopyMarker) IsSilent(group base.GroupID) bool {
+	return m.gate.isClosed(group) || m.IsRedoPending(group)
+}
+
+// IsUnreported reports whether group takes no part in cuts, checksum rounds and moves yet. One whose start check has
+// failed or found a mismatch does, because the checksum decides for it.
+func (m *CopyMarker) IsUnreported(group base.GroupID) bool {
+	return m.gate.getStates()[group] == checkPending || m.IsSet()
+}
+
+// IsExcludedFromCuts is IsUnreported or IsRedoPending.
+func (m *CopyMarker) IsExcludedFromCuts(group base.GroupID) bool {
+	return m.IsUnreported(group) || m.IsRedoPending(group)
+}
+
 // CheckClientAccess is kv.Config.CheckClientAccess. After its redo, a shard that refuses clients still decides
 // transactions and takes part in cuts.
 func (m *CopyMarker) CheckClientAccess(group base.GroupID) error {
-	isSet := m.IsSet() // It is cleared after the topology has changed.
+	isSet := m.gate.isClosed(group) || m.IsSet() // Both are cleared after the topology has changed.
 	switch current := m.getTopology(); {
 	case isSet || current.IsRedoPending(group) || current.IsUnchecked(group):
 		return kv.ErrRedoPending

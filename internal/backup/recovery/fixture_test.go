@@ -29,6 +29,8 @@ const versionWithoutWriteSets base.ClusterVersion = 2
 
 // testCluster runs the commit protocol on one unreplicated shard per node. It implements searchEnvironment.
 type testCluster struct {
+	isClosedUntilRedo bool
+
 	t       *testing.T
 	random  *rand.Rand
 	search  suspectSearch
@@ -241,6 +243,8 @@ func (c *testCluster) hasReplacedEntry(group base.GroupID, saved reform.LogPosit
 }
 
 func (c *testCluster) getRedoEpoch() uint64 { return c.pending.Epoch }
+
+func (c *testCluster) wasClosedUntilRedo(base.GroupID, uint64) bool { return c.isClosedUntilRedo }
 
 func (c *testCluster) callRedo(ctx context.Context, _ base.NodeID, request redoRequest) (redoResponse, error) {
 	if err := syncutil.Sleep(ctx, c.redoCallDelay); err != nil {

@@ -15,8 +15,8 @@ import (
 )
 
 // A late redo follows a nonzero total whose cause nobody has announced, such as volume snapshots of different instants.
-// Its shards have served since the loss. It therefore leaves their running attempts to the commit protocol, and
-// overwrites no key.
+// Its shards may have served since the loss. It therefore leaves their running attempts to the commit protocol, and
+// overwrites no key on such a shard.
 
 // lateRedoTimeout bounds a late redo. Its shards then wait for the checksum round, or for the operator.
 const lateRedoTimeout = 30 * time.Second
@@ -91,6 +91,16 @@ func wouldOverwrite(records record.Getter, shard base.ShardID, writeSet []byte) 
 		}
 	}
 	return false, err
+}
+
+// permitOverwrites clears attemptState.WouldOverwrite on a shard that has not served since the start of its node, unless
+// votes shows that it has passed an earlier start check after the attempt.
+func permitOverwrites(states []attemptState, attempts []loggedAttempt, votes kv.Votes) {
+	for index, attempt := range attempts {
+		if set, err := record.DecodeWriteSet(attempt.WriteSet); err == nil && set.TimeMicros/1000 > int64(votes.Watermarks[openTimeCoordinator])+clockMargin.Milliseconds() {
+			states[index].WouldOverwrite = false
+		}
+	}
 }
 
 // hasCopyMarker reports whether a node is about to ask for the redo of its shards, which completes more than a late one.

@@ -168,6 +168,9 @@ func (s *suspectSearch) handleRedo(ctx context.Context, request redoRequest) (re
 			response, err = s.findCommits(ctx, records, votes, request)
 		default:
 			response.States, err = readAttemptStates(records, votes, request.Group, s.getShardCount(), request.Attempts)
+			if err == nil && s.wasClosedUntilRedo(request.Group, request.Epoch) {
+				permitOverwrites(response.States, request.Attempts, votes)
+			}
 			if err == nil && request.NeedsEvidenceStart {
 				var header record.Header
 				header, err = record.ReadHeader(records, startSlot)

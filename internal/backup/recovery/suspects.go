@@ -48,6 +48,8 @@ type searchEnvironment interface {
 	callRedo(ctx context.Context, node base.NodeID, request redoRequest) (redoResponse, error)
 	// getRedoEpoch returns that of this node's topology.PendingRedo.
 	getRedoEpoch() uint64
+	// wasClosedUntilRedo is that of startGate.
+	wasClosedUntilRedo(group base.GroupID, epoch uint64) bool
 	// executeCommand adds the time to a command of kv.EncodeRedoCommand, and replicates it.
 	executeCommand(group base.GroupID, command []byte) (kv.Result, error)
 }

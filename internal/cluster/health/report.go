@@ -120,7 +120,7 @@ type Reporter struct {
 	scheduler   schedulerSampler
 	isStopping  atomic.Bool
 	// isCopyMarked is the argument of SetCopyMarkerSource.
-	isCopyMarked func() bool
+	isCopyMarked func(base.GroupID) bool
 	// received holds the reports of this node's last term as coordinator.
 	received *receivedReports
 }
@@ -137,15 +137,17 @@ func (r *Reporter) ReportStop() {
 	r.NotifyWatchers()
 }
 
-// SetCopyMarkerSource sets the function that reports whether this node has a recovery.CopyMarker. Call it before SendReports.
-func (r *Reporter) SetCopyMarkerSource(isCopyMarked func() bool) { r.isCopyMarked = isCopyMarked }
+// SetCopyMarkerSource sets the function that reports whether this node's recovery.CopyMarker withholds a shard. Call it before SendReports.
+func (r *Reporter) SetCopyMarkerSource(isCopyMarked func(base.GroupID) bool) {
+	r.isCopyMarked = isCopyMarked
+}
 
-// listServedGroups is ListGroupReports, without the shards while this node has a copy marker. They do not serve then,
+// listServedGroups is ListGroupReports, without the shards that the copy marker of this node withholds. They do not serve then,
 // and must not move: a new replica on a node without a marker would serve before the redo is scheduled.
 func (r *Reporter) listServedGroups(current *topology.Topology, replicas []multiraft.ReplicaStatus) []GroupReport {
 	reports := ListGroupReports(current, replicas)
-	if r.isCopyMarked != nil && r.isCopyMarked() {
-		return slices.DeleteFunc(reports, func(report GroupReport) bool { return report.Group != base.SystemGroup })
+	if r.isCopyMarked != nil {
+		return slices.DeleteFunc(reports, func(report GroupReport) bool { return report.Group != base.SystemGroup && r.isCopyMarked(report.Group) })
 	}
 	return reports
 }

@@ -10,7 +10,7 @@ func (n *Node) loadCopyMarker() (err error) {
 	n.CopyMarker, err = recovery.LoadCopyMarker(n.Directory, n.Member.GetTopology)
 	if err == nil {
 		n.Member.SetCopyHandler(n.CopyMarker.Set)
-		n.Member.SetCopyMarkerSource(n.CopyMarker.IsSet)
+		n.Member.SetCopyMarkerSource(n.CopyMarker.IsUnreported)
 	}
 	return err
 }

@@ -40,8 +40,10 @@ func (n *Node) start(ctx context.Context) error {
 	n.createRepositoryDirectory()
 	n.startSnapshots()
 	recoveries := n.startRestores()
+	recoveries.RegisterStartCheck()
 	n.startHost()
 	n.Go(recoveries.ResolveCopyMarker)
+	n.Go(recoveries.RunStartCheck)
 
 	n.serveClients()
 	n.serveConsole()

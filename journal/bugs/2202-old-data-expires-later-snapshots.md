@@ -13,4 +13,24 @@ The system group is re-formed before the shards, so the decision waits until the
 
 **Tests.** `TestSeriesIsContinuedOnlyByTheDataOfItsNewestCut`, `TestRecoveryThatIgnoresTheRepositoryKeepsTheLaterSnapshot`.
 
-**Open.** If the system group keeps its majority and only data shards go back with `--ignore-repository`, the series continues, and retention deletes the later snapshot. An independent model showed that in 3 of 3 runs; 0.3.0 does the same.
+## Data shards alone
+
+**Symptom.** If the system group kept its majority and only data shards went back, the series continued, and retention deleted the later snapshot. An independent model showed that in 3 of 3 runs; 0.3.0 does the same.
+
+**Fix.** A shard that goes back to before the end of its chain makes the catalog hold the newest intact snapshot, and keep a later recovery point as a held snapshot. The repository records these holds.
+
+| How a shard goes back | How the catalog learns of it |
+|---|---|
+| `shard recover`, with or without the repository | The coordinator passes the plan's indexes before it stores the plan. A dropped chain has no index, and counts as later. |
+| The same, while a decided cut waits for the repository | The decision is marked, and gets the hold when it is published. An undecided attempt is cancelled. |
+| Its replicas are rolled back together, and the system group is not | The next export shows a shorter log, or another term at the chain's end. |
+| The system group goes back too | A new series starts, as above. |
+| A restore | No hold. The safety snapshot or the salvage copy has the replaced data, unless the operator has given it up. |
+
+At first the plan's `complete_until` said which cuts a shard contains. That is the start of a cut, so the source of an ordinary recovery was held too. The plan now names the cut.
+A new series was rejected for these cases: every shard would upload a base, and nothing would ever prune the old series.
+
+**Cost.** Up to two snapshots stay until an operator releases them. A damaged recovery point is not kept.
+
+**Tests.** `TestRecoveryOfDataShardsThatIgnoresTheRepositoryHoldsTheLaterCuts`, `TestRetentionKeepsTheSnapshotThatARecoveredShardLacks`, `TestRetentionKeepsTheSnapshotThatARolledBackShardLacks`,
+`TestRetentionKeepsALaterSnapshotThatIsPublishedAfterTheRecovery`.

@@ -1,10 +1,16 @@
 package membership
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -55,5 +61,69 @@ func TestRecoveryThatIgnoresTheRepositoryKeepsTheLaterSnapshot(t *testing.T) {
 			c.MustRunAdmin("snapshot", "prune")
 			c.MustVerifySnapshot(laterID)
 		})
+	}
+}
+
+// findShardOutsideSystemMajority returns a key, and the replicas of its shard. The system group keeps its majority
+// without the last two.
+func findShardOutsideSystemMajority(t *testing.T, c *clustertest.Cluster) (key string, replicas []base.NodeID) {
+	shards, voters := c.MustListShards(), getStatus(t, c).SystemVoters
+	for number := range 1000 {
+		key = fmt.Sprint("payment:", number)
+		replicas = shards[base.FindShard(base.ComputeSlot([]byte(key)), len(shards))-1].Replicas
+		for index := range replicas {
+			others := slices.Delete(slices.Clone(replicas), index, index+1)
+			if remaining := slices.DeleteFunc(slices.Clone(voters), func(id base.NodeID) bool { return slices.Contains(others, id) }); 2*len(remaining) > len(voters) {
+				return key, append([]base.NodeID{replicas[index]}, others...)
+			}
+		}
+	}
+	t.Fatalf("shards = %+v, expected one whose majority is none of the system voters %v", shards, voters)
+	return "", nil
+}
+
+func TestRecoveryOfDataShardsThatIgnoresTheRepositoryHoldsTheLaterCuts(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ShardCount: 5})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "1s", "--interval", "0")
+	c.MustRunAdmin("snapshot", "retention", "--keep-last", "1")
+	key, replicas := findShardOutsideSystemMajority(t, c)
+	setKey := func(key string) {
+		clustertest.WaitUntil(t, func() error { return c.NewClient().Set(t.Context(), key, "paid", 0).Err() })
+	}
+	getSnapshotStatus := func() snapshot.Status {
+		return clustertest.DecodeJSON[struct{ Snapshots snapshot.Status }](t, c.MustRunAdmin("status", "--json")).Snapshots
+	}
+	killNodes(c, replicas[0])
+	setKey(key)
+	laterID := c.MustCreateSnapshot().ID
+	setKey("{" + key + "}:second")
+	writeTime := time.Now()
+	clustertest.WaitUntil(t, func() error {
+		if pointTime := getSnapshotStatus().LatestPointTime; !pointTime.After(writeTime) {
+			return fmt.Errorf("the latest point is at %v, expected one after %v", pointTime, writeTime)
+		}
+		return nil
+	})
+	killNodes(c, replicas[1:]...)
+	c.Must(c.FindNode(replicas[0]).Start())
+	clustertest.WaitUntil(t, func() error {
+		_, err := c.RunAdmin(t.Context(), "shard", "recover", "--yes", "--ignore-repository")
+		return err
+	})
+	clustertest.WaitUntil(t, func() error {
+		_, err := c.CreateSnapshot(t.Context())
+		return err
+	})
+	c.MustRunAdmin("snapshot", "prune")
+	if count := c.MustVerifySnapshot(laterID).KeyCount; count != 1 {
+		t.Errorf("key count of the later snapshot = %d, expected 1", count)
+	}
+	holds, err := snapshot.ListHoldsRoute.Call(t.Context(), newAdminClient(t, c), admin.Empty{})
+	if err != nil || len(holds) != 2 {
+		t.Fatalf("holds = %v, %v; expected those of the later snapshot and of the last recovery point", holds, err)
+	}
+	if count := c.MustVerifySnapshot(holds[1].ID).KeyCount; count != 2 {
+		t.Errorf("key count of the held recovery point = %d, expected 2", count)
 	}
 }

@@ -19,7 +19,7 @@ func init() {
 		{"collection after publication", "internal/backup/catalog/cleanup.go", "add(deletion.Link, deletion.IsPublished)", "add(deletion.Link, true)", catalogTests},
 		{"adoption closes an upload", "internal/backup/catalog/merge.go", "\tm.closeUpload(job.ID)\n", "", simulatorTests},
 		{"reclaim of an abandoned merge", "internal/backup/catalog/merge.go", "\t\ts.abandonUpload(job.ID)\n", "", simulatorTests},
-		{"hold on an expired point", "internal/backup/catalog/commands.go", " || point.SequenceNumber < c.Window.OldestNumber", "", catalogTests},
+		{"hold on an expired point", "internal/backup/catalog/commands.go", " || point.SequenceNumber < h.Window.OldestNumber", "", catalogTests},
 		{"new chain after a recovery", "internal/backup/catalog/chain_reset.go", ".Epoch != r.cluster.getEpoch(index) })", ".Epoch > r.cluster.getEpoch(index) })", catalogTests},
 		{"hold check of a deletion", "internal/backup/catalog/commands.go", "m.catalog.IsHeld); index >= 0", "m.catalog.IsHeld); index >= len(ids)", simulatorTests},
 		{"last snapshots of retention", "internal/backup/catalog/retention.go", "max(r.KeepLast, 1)", "max(r.KeepLast-1, 1)", simulatorTests},

@@ -264,6 +264,9 @@ func (r *attemptRunner) decodeExports(pieces []barrier.Piece) ([]repository.Shar
 		}
 		r.exported[index], r.sizeDeviations[index], termEnds[index] = result.Shard, result.SizeDeviation, ends
 	}
+	if r.chains.hasLostChainEnd(r.exported, termEnds) {
+		r.holdNewestCuts(0)
+	}
 	if err := r.chains.checkChainHistories(&r.chainExtension, termEnds); err != nil {
 		return nil, err
 	}

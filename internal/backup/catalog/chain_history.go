@@ -94,6 +94,29 @@ func (s *chainSet) checkChainHistories(extension *chainExtension, termEnds [][]b
 	return nil
 }
 
+// hasLostChainEnd reports whether the log of a shard proves that it has gone back to before the end of its chain. A log that
+// no longer describes that entry proves nothing. The arguments have shard i+1 at index i.
+func (s *chainSet) hasLostChainEnd(exported []repository.Shard, termEnds [][]base.TermEnd) bool {
+	for index, ends := range termEnds {
+		chainTerm, decidedIndex := s.catalog.Chains[index].Term, s.catalog.DecidedIndexes[index]
+		if decidedIndex <= repository.StagedIndex {
+			continue
+		}
+		if exported[index].AppliedIndex < decidedIndex {
+			return true
+		}
+		position := slices.IndexFunc(ends, func(end base.TermEnd) bool { return end.Index >= decidedIndex })
+		if position < 0 || !s.catalog.HasChainTerms || chainTerm == 0 {
+			continue
+		}
+		isTermKnown := position > 0 || ends[0].Index == decidedIndex
+		if term := ends[position].Term; term < chainTerm || term > chainTerm && isTermKnown {
+			return true
+		}
+	}
+	return false
+}
+
 // recordChainTerms follows extendChains.
 func (s *chainSet) recordChainTerms(extension *chainExtension) {
 	c, isCloned := &s.catalog, false

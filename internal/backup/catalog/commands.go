@@ -103,22 +103,33 @@ func (m *Manager) Delete(now Clock, ids []string, user, reason string) ([]Action
 // KeepPoint makes a recovery point a snapshot, unless it already is one, and adds hold to it.
 func (m *Manager) KeepPoint(now Clock, point repository.Manifest, hold Hold, user string) ([]Action, error) {
 	c := &m.catalog
-	series, number, _ := repository.ParseID(point.ID)
-	switch {
-	case c.findSnapshotIndex(point.ID) >= 0:
-		return m.AddUserHold(now, hold, user)
-	case series != c.Series || point.SequenceNumber < c.Window.OldestNumber:
-		return nil, fmt.Errorf("the recovery point of %s has expired: %w", point.CutTime.Format(time.RFC3339Nano), ErrConflict)
-	case point.Kind != repository.KindPoint || c.IsBeingDeleted(point.ID):
-		return nil, fmt.Errorf("the cut of %s is snapshot %s, which is deleted or not yet COMPLETE; choose another time: %w", point.CutTime.Format(time.RFC3339Nano), point.ID, ErrConflict)
+	if c.findSnapshotIndex(point.ID) < 0 {
+		if err := cmp.Or(c.checkPointRetained(point), c.checkNewHold(hold)); err != nil {
+			return nil, err
+		}
+		m.now = now
+		m.insertKeptPoint(point, user)
 	}
-	if err := c.checkNewHold(hold); err != nil {
-		return nil, err
-	}
-	m.now = now
-	m.insertSnapshot(Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced, IsPartial: point.IsPartial(), IsKeptPoint: true})
-	m.addEvent(repository.Event{Kind: repository.EventSnapshot, Snapshot: point.GetLink(), CutTime: point.CutTime, Point: &point, User: user})
 	return m.AddUserHold(now, hold, user)
+}
+
+// checkPointRetained fails unless point is a recovery point that can become a snapshot.
+func (h *Header) checkPointRetained(point repository.Manifest) error {
+	switch series, _, _ := repository.ParseID(point.ID); {
+	case series != h.Series || point.SequenceNumber < h.Window.OldestNumber:
+		return fmt.Errorf("the recovery point of %s has expired: %w", point.CutTime.Format(time.RFC3339Nano), ErrConflict)
+	case point.Kind != repository.KindPoint || h.IsBeingDeleted(point.ID):
+		return fmt.Errorf("the cut of %s is snapshot %s, which is deleted or not yet COMPLETE; choose another time: %w", point.CutTime.Format(time.RFC3339Nano), point.ID, ErrConflict)
+	}
+	return nil
+}
+
+func (s *termState) insertKeptPoint(point repository.Manifest, user string) Snapshot {
+	_, number, _ := repository.ParseID(point.ID)
+	snapshot := Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced, IsPartial: point.IsPartial(), IsKeptPoint: true}
+	s.insertSnapshot(snapshot)
+	s.addEvent(repository.Event{Kind: repository.EventSnapshot, Snapshot: snapshot.Link, CutTime: point.CutTime, Point: &point, User: user})
+	return snapshot
 }
 
 // InternalHoldSuffix ends the reasons of the holds that the cluster adds by itself, so that it releases no user's.
@@ -170,12 +181,12 @@ func (m *Manager) RemoveUserHold(now Clock, hold Hold, user string) []Action {
 	return m.advance()
 }
 
-func (m *Manager) recordHold(event repository.Event, hold Hold) {
-	if snapshot, isKnown := m.catalog.FindSnapshot(hold.ID); isKnown && event.User != "" {
+func (s *termState) recordHold(event repository.Event, hold Hold) {
+	if snapshot, isKnown := s.catalog.FindSnapshot(hold.ID); isKnown && event.User != "" {
 		event.Snapshot, event.CutTime, event.Reason = snapshot.Link, snapshot.CutTime, hold.Reason
-		m.addEvent(event)
+		s.addEvent(event)
 	}
-	m.markChanged()
+	s.markChanged()
 }
 
 // SetDamage records why a snapshot cannot be read, or with an empty reason, that it can be again.

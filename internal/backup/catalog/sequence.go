@@ -49,6 +49,8 @@ type Decision struct {
 	ChildGeneration base.Generation `json:"child_generation,omitempty"`
 	// ClusterEvents has the statement's events for selectClusterEvents.
 	ClusterEvents []repository.Event `json:"cluster_events,omitempty"`
+	// HasLostWrites is set if a shard has since gone back to before the statement's cut.
+	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 }
 
 // selectClusterEvents returns the events that concern the cluster and not one series. They have taken effect before
@@ -249,6 +251,9 @@ func (m *Manager) OnPublished(now Clock, publish Publish, err error) []Action {
 		m.markChanged()
 		m.cleanup.permitDeletions(decision)
 		m.attempts.completeCut(decision)
+		if decision.HasLostWrites {
+			m.holdNewestCuts(0)
+		}
 	}
 	return m.advance()
 }

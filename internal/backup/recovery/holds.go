@@ -1,13 +1,16 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 const (
@@ -39,6 +42,19 @@ func (s *Service) holdSources(ctx context.Context, coordinator *cluster.Coordina
 		}
 	}
 	return fault.Inject("recovery.held")
+}
+
+// holdLaterCuts keeps retention from deleting the cuts that have writes which the shards of planned will lack.
+func (s *Service) holdLaterCuts(ctx context.Context, planned plannedRecovery) error {
+	var shards []catalog.RecoveredShard
+	for _, shard := range planned.Shards {
+		if shard.ID == topology.SystemShard || shard.IsComplete {
+			continue
+		}
+		cutID, _, _ := strings.Cut(cmp.Or(shard.Source, planned.backupID), sourceSeparator)
+		shards = append(shards, catalog.RecoveredShard{Group: planned.topology.GetGroupID(shard.ID), Index: shard.CompleteIndex, CutID: cutID})
+	}
+	return s.Snapshots.HoldCutsAfter(ctx, shards)
 }
 
 // releaseHolds undoes every call of holdSources. The caller has locked s.mutex.

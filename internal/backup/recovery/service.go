@@ -222,6 +222,8 @@ type plannedRecovery struct {
 	topology *topology.Topology
 	// readers holds the node with the most advanced replica of each shard.
 	readers map[base.ShardID]base.NodeID
+	// backupID is that of the reform.Backup with which the survivors were compared, or empty.
+	backupID string
 }
 
 func (s *Service) planGroups(ctx context.Context, options Options) (planned plannedRecovery, err error) {
@@ -230,7 +232,7 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		return planned, err
 	}
 	current := s.Member.GetTopology()
-	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
+	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID), ""}
 	planned.RecoveryPlan, err = reform.PlanRecovery(current, logs, reform.Backup{}, fault.Now())
 	usesRepository := !options.IgnoresRepository && current.RepositoryURL != ""
 	if usesRepository && (err != nil || len(planned.Shards) > 0) {
@@ -245,7 +247,7 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		if planned.cutPositions = planned.listHealthyPositions(current, backup); err == nil {
 			err = s.checkSources(ctx, planned.RecoveryPlan)
 		}
-		planned.RevivedShards = listRevivedShards(current, planned.RecoveryPlan, backup)
+		planned.RevivedShards, planned.backupID = listRevivedShards(current, planned.RecoveryPlan, backup), backup.ID
 		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) || len(planned.RevivedShards) > 0 {
 			planned.UnlistedUntil = fault.Now().UTC()
 		}
@@ -397,6 +399,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		if !coordinator.GetTopology().IsUp(shard.Node) {
 			return report, admin.Errorf(admin.ErrConflict, "node %d, which was to re-form shard %d, has failed since the plan was made; run the command again", shard.Node, shard.ID)
 		}
+	}
+	if err := s.holdLaterCuts(ctx, planned); err != nil {
+		return report, err
 	}
 	if err := storeReport(coordinator, report, update); err != nil {
 		return report, err

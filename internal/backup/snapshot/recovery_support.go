@@ -33,6 +33,13 @@ func (s *Service) AdoptStatements(ctx context.Context, history repository.Histor
 	})
 }
 
+// HoldCutsAfter durably calls catalog.Manager.HoldCutsAfter. It does not need the repository.
+func (s *Service) HoldCutsAfter(ctx context.Context, shards []catalog.RecoveredShard) error {
+	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
+		return manager.HoldCutsAfter(now, shards), nil
+	})
+}
+
 // AddDamageReporter returns options with which a reader tells the catalog of the damage that it meets.
 func (s *Service) AddDamageReporter(options repository.Options) repository.Options {
 	options.OnDamage = s.newDamageReporter()

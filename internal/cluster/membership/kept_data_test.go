@@ -27,3 +27,23 @@ func TestRemovalWaitsUntilNoReplacedDataIsKept(t *testing.T) {
 		t.Errorf("checkKeptData = %v and node 4 = %v after the release, expected nil and nil", err, m.GetNode(4))
 	}
 }
+
+func TestNodeThatIsDownLeavesWithKeptDataOnlyByForce(t *testing.T) {
+	editor := topology.New("test", 1, "")
+	id := editor.AddNode(topology.Endpoint{})
+	editor.UpdateNode(id, func(node *topology.Node) { node.Mode, node.IsDown = topology.ModeRemoving, true })
+	editor.SetDocument(system.KeptGenerationsKey, []byte(`[{"generation":1}]`))
+	expectStay := func(expected bool) {
+		t.Helper()
+		mustStay, err := system.MustStayForKeptData(editor.Topology, editor.GetNode(id)), checkKeptData(editor.Topology, []base.NodeID{id}, topology.ModeRemoving)
+		if mustStay != expected || (err != nil) != expected {
+			t.Errorf("mustStay = %v and checkKeptData = %v, expected %v", mustStay, err, expected)
+		}
+	}
+	editor.Generation = 2
+	expectStay(true)
+	system.RecordForcedRemoval(editor, id)
+	expectStay(false)
+	editor.Generation = 3 // The operator has not given up the data that a later restore replaces.
+	expectStay(true)
+}

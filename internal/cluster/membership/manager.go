@@ -73,8 +73,7 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 	m.loadBalancer.PlanMoves(editor, conditions, observed.GetLoad(), elapsed)
 	for _, node := range slices.Clone(editor.Nodes) {
 		// A restore can switch after the removal has begun. Kept replicas do not move.
-		mayKeepData := node.Mode == topology.ModeRemoving && !node.IsDown && system.HasKeptGenerations(editor.Topology)
-		if node.Mode.IsLeaving() && !mayKeepData && len(editor.ListNodeGroups(node.ID)) == 0 {
+		if node.Mode.IsLeaving() && !system.MustStayForKeptData(editor.Topology, node) && len(editor.ListNodeGroups(node.ID)) == 0 {
 			editor.RemoveNode(node.ID)
 			removed = append(removed, node)
 		}

@@ -31,6 +31,9 @@ func (c *Controller) SetNodeMode(ctx context.Context, request NodeRequest, mode 
 			}
 			for _, id := range nodes {
 				editor.UpdateNode(id, func(node *topology.Node) { node.Mode = mode })
+				if mode == topology.ModeRemoving && request.IsForced {
+					system.RecordForcedRemoval(editor, id)
+				}
 			}
 			if editor.IsChanged && mode == topology.ModeActive {
 				unpinShards(editor)
@@ -132,10 +135,11 @@ func costsZoneIndependence(current *topology.Topology, source base.NodeID) bool 
 	return false
 }
 
-// checkKeptData fails if the removal of the nodes ids would begin while they may keep the last copy of replaced data.
+// checkKeptData fails if the removal of the nodes ids would begin, or wait for a node that is down, while they may keep the last copy of replaced data.
 func checkKeptData(current *topology.Topology, ids []base.NodeID, mode topology.Mode) error {
 	for _, id := range ids {
-		if mode == topology.ModeRemoving && !current.GetNode(id).Mode.IsLeaving() && system.HasKeptGenerations(current) {
+		node := current.GetNode(id)
+		if mode == topology.ModeRemoving && (!node.Mode.IsLeaving() && system.HasKeptGenerations(current) || node.IsDown && system.MustStayForKeptData(current, node)) {
 			return system.NewInvalidRequestError("node %d may keep the last copy of data that a restore has replaced; wait until `stillpoint restore history` "+
 				"shows no safety snapshot as being verified, or give --force if the node is lost", id)
 		}

@@ -12,4 +12,21 @@
 
 **Cost.** Before finalization, clients are refused during that read. After a change of coordinator behind the fence it covers the whole snapshot. A failed read fails the restore.
 
-**Open.** An independent model that tested this fix made the new packs answer 503 or hang. The read behind the fence has all of the driver's retries, so clients were refused for 62 to 70 s before the restore failed, against 1 to 5 s with 0.3.0. It needs a limit on the time without progress.
+## The read had no limit
+
+**Symptom.** An independent model that tested this fix made the new packs answer 503 or hang. Clients were refused for 62 to 70 s before the restore failed, against 1 to 5 s with 0.3.0.
+
+**Cause.** The read behind the fence had all of the driver's retries, after a check of the new cut that could take 8 s.
+
+**Fix.** The read fails after 5 s in which no request has ended. Another node's batch has its own timeout, which extends that. The check before it ends after 2 s, because the full read follows.
+
+| Other wait behind the fence | Limit |
+|---|---|
+| The safety snapshot as a whole | It had none: it waited for a merge that hung, or repeated up to 100 attempts. It now fails after 30 s without more bytes than before. |
+| One export; staging and publication | 15 s without progress; 20 s each |
+| Fences, the collection of watches, the check of majorities | 10 s each |
+| A salvage copy | 2 minutes without progress for its export, 1 minute for its publication, and 15 s without progress for its read |
+
+**Cost.** Before finalization, a repository that needs over 5 s for each read fails every restore with a safety snapshot.
+
+**Tests.** `TestUnfinalizedRestoreFailsIfTheReadOfItsSafetySnapshotHangs`, `TestRestoreFailsIfItsSafetySnapshotMakesNoProgress`.

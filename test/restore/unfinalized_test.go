@@ -73,3 +73,16 @@ func TestUnfinalizedRestoreReadsTheCutsThatFollowItsStaging(t *testing.T) {
 	cluster.expectKeys(liveValue)
 	cluster.expectLargeValues(16)
 }
+
+func TestUnfinalizedRestoreFailsIfTheReadOfItsSafetySnapshotHangs(t *testing.T) {
+	cluster := startUnfinalizedCluster(t)
+	id, node := cluster.createOutdatedSnapshot(), cluster.Nodes()[0]
+	waitUntilBlocked := cluster.blockAt(node, fault.Point{Name: "restore.coordinator." + string(restore.StateFencing)})
+	operation := cluster.startRestore(id)
+	waitUntilBlocked()
+	cluster.SetFaultPoints(node, fault.Point{Name: snapshot.PointVerification, Action: fault.ActionSleep})
+	if reason := cluster.waitForState(operation, restore.StateFailed).Reason; !strings.Contains(reason, "no progress for 5s") {
+		t.Errorf("reason = %q, expected a read without progress", reason)
+	}
+	cluster.expectKeys(liveValue)
+}

@@ -81,7 +81,8 @@ type Snapshots interface {
 	UploadStagedShards(ctx context.Context, generation base.Generation, node base.NodeID, shards []base.ShardID) (isDone bool, err error)
 	WaitForParents(ctx context.Context) error
 	VerifyLatestCut(ctx context.Context) error
-	VerifySafetySnapshot(ctx context.Context, id string) error
+	VerifySafetySnapshot(ctx context.Context, id string, progressTimeout time.Duration) error
+	VerifySalvage(ctx context.Context, location, id string, progressTimeout time.Duration) error
 	CheckUploads(ctx context.Context) error
 	ReserveBarrier(ctx context.Context) error
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)

@@ -95,7 +95,7 @@ func (c *Coordinator) verifySafetySnapshot(ctx context.Context, kept KeptGenerat
 		return err
 	}
 	var salvage Salvage
-	verifyErr := c.Snapshots.VerifySafetySnapshot(ctx, kept.SnapshotID)
+	verifyErr := c.Snapshots.VerifySafetySnapshot(ctx, kept.SnapshotID, 0)
 	if repository.IsDamage(verifyErr) {
 		c.Logger.Error("a safety snapshot is damaged, so the replaced data is uploaded again", "restore", kept.OperationID, "snapshot", kept.SnapshotID, "error", verifyErr)
 		operation := cmp.Or(state.findOperation(kept.OperationID), &Operation{ID: kept.OperationID})

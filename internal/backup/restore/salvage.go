@@ -16,6 +16,16 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
+const (
+	// maxDamagedCopyCount salvage copies may be damaged before a restore fails.
+	maxDamagedCopyCount = 3
+	// salvageReadTimeout is how long the read of a salvage copy may make no progress.
+	salvageReadTimeout = 15 * time.Second
+)
+
+// errDamagedCopy means that a salvage copy was not read back intact.
+var errDamagedCopy = errors.New("the copy is damaged")
+
 // ReplicaState describes a replica that a salvage copy could read.
 type ReplicaState struct {
 	Shard        base.ShardID
@@ -46,6 +56,7 @@ func newUnreadableReplicaError(replica ReplicaState) error {
 func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operation, planned storedPlacement) (salvage Salvage, err error) {
 	request := ShardQueryRequest{Action: actionFence, Generation: planned.ReplacedGeneration, Epoch: operation.ID}
 	var unreadable []ReplicaState
+	damagedCount := 0
 	for round := 0; ctx.Err() == nil; round++ {
 		found := c.queryShards(ctx, request, fenceTimeout, (*shardQueryResult).isEveryNodeTried)
 		unfenced := slices.DeleteFunc(slices.Clone(planned.UnavailableShards), func(shard base.ShardID) bool { return found.isSeen[shard-1] })
@@ -57,6 +68,11 @@ func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operatio
 			knownCount := len(unreadable)
 			salvage, err = c.salvageShards(ctx, operation, planned, c.salvageCopyCount, &unreadable)
 			isRepeated = len(unreadable) > knownCount
+			if errors.Is(err, errDamagedCopy) {
+				c.Logger.Error("a salvage copy is damaged", "restore", operation.ID, "error", err)
+				damagedCount++
+				isRepeated = damagedCount < maxDamagedCopyCount
+			}
 		}
 		if err != nil {
 			return salvage, fmt.Errorf("the salvage copy failed (--safety-snapshot never restores without it): %w", err)
@@ -81,7 +97,7 @@ func (c *Coordinator) selectSalvageRecipients(ctx context.Context, plan Plan) ([
 }
 
 // salvageShards copies the most recent reachable replica of each replaced shard, other than those in
-// unreadable. If it fails on another such replica, it adds that one.
+// unreadable, and reads the copy back. If it fails on another such replica, it adds that one.
 func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (salvage Salvage, err error) {
 	recipients, err := c.selectSalvageRecipients(ctx, operation.Plan)
 	if err != nil {
@@ -125,9 +141,19 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 		CutTime: startTime, CutStartTime: operation.StartTime, CutEndTime: c.GetWallTime(),
 		MayHavePartialTransactions: true,
 	}
-	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	publishContext, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	return salvage, c.Repositories.PublishSalvage(ctx, salvage.Repository, manifest, exports, missingShards)
+	if err := c.Repositories.PublishSalvage(publishContext, salvage.Repository, manifest, exports, missingShards); err != nil {
+		return salvage, err
+	}
+	err = c.Snapshots.VerifySalvage(ctx, salvage.Repository, manifest.ID, salvageReadTimeout)
+	if repository.IsDamage(err) {
+		err = fmt.Errorf("%w: %w", errDamagedCopy, err)
+	}
+	if err != nil {
+		return salvage, fmt.Errorf("read %s back: %w", salvage.Repository, err)
+	}
+	return salvage, nil
 }
 
 // selectSources returns the replica to copy for each shard, which is zero if none is reachable.

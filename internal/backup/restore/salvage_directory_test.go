@@ -40,6 +40,8 @@ func (salvageStub) GetSettings(context.Context) (catalog.Settings, error) {
 
 func (salvageStub) CheckProtection(context.Context, bool) error { return nil }
 
+func (salvageStub) VerifySalvage(context.Context, string, string, time.Duration) error { return nil }
+
 func (salvageStub) PublishSalvage(context.Context, string, repository.Manifest, [][]byte, []base.ShardID) error {
 	return nil
 }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -11,6 +12,9 @@ import (
 // verificationWaitDuration, from the start of staging, is how long a restore from checkpoints waits for the full reads of
 // its source and of the cut on which its safety snapshot builds. Those of a large cluster end after the switch.
 const verificationWaitDuration = 3 * time.Second
+
+// fencedReadTimeout is how long the read of a safety snapshot may make no progress while clients are refused.
+const fencedReadTimeout = 5 * time.Second
 
 // verification reads those two cuts while the nodes are staging.
 type verification struct {
@@ -75,8 +79,8 @@ func (c *Coordinator) takeSafetySnapshot(ctx context.Context, operation Operatio
 	if err != nil || c.canKeepReplacedData() {
 		return id, err
 	}
-	if err := c.Snapshots.VerifySafetySnapshot(ctx, id); err != nil {
-		return "", wrapSafetyError(err)
+	if err := c.Snapshots.VerifySafetySnapshot(ctx, id, fencedReadTimeout); err != nil {
+		return "", wrapSafetyError(fmt.Errorf("read %s back: %w", id, err))
 	}
 	return id, nil
 }

@@ -32,6 +32,8 @@ const (
 	// Nodes get further pieces to read for pieceCheckDuration, and all reads and listings end after pieceCheckTimeout.
 	pieceCheckDuration = 3 * time.Second
 	pieceCheckTimeout  = 8 * time.Second
+	// safetyCheckTimeout replaces both for a safety snapshot.
+	safetyCheckTimeout = 2 * time.Second
 	// The coordinator reads the batch of a node that is pieceCheckNodeTimeout later than the scrub's rate explains.
 	pieceCheckNodeTimeout    = 2 * time.Second
 	pieceCheckBatchBytes     = 16 << 20
@@ -67,7 +69,8 @@ func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.
 func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
 	scope := checkScope{duration: pieceCheckDuration, timeout: pieceCheckTimeout}
 	if manifest.Kind == repository.KindSafety && onDamage != nil {
-		// Clients are refused meanwhile, and the restore has the earlier uploads read in full.
+		// Clients are refused meanwhile, and the restore has the whole snapshot read before the replaced data is erased.
+		scope.duration, scope.timeout = safetyCheckTimeout, safetyCheckTimeout
 		_, scope.afterNumber, _ = repository.ParseID(c.getHeader().Head.Cut.ID) // It is 0 without a cut.
 	}
 	return c.checkObjectsInScope(ctx, store, manifest, scope, onDamage)
@@ -89,7 +92,7 @@ func (c *coordinator) checkObjectsInScope(ctx context.Context, store *repository
 	var listErr error
 	var listing sync.WaitGroup
 	startTime := time.Now()
-	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, scope, pieceCheckTimeout) })
+	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, scope, scope.timeout) })
 	damage, err := c.findCorruptPacksInTime(ctx, store, manifest, scope)
 	listing.Wait()
 	if repository.IsDamage(listErr) || missing.paths != nil {

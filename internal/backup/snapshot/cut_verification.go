@@ -24,6 +24,8 @@ import (
 const (
 	// PointVerification is the fault point before each full read of a cut.
 	PointVerification = "snapshot.verification"
+	// PointSalvageVerification replaces it for a salvage copy.
+	PointSalvageVerification = "snapshot.salvage_verification"
 
 	verificationRetryInterval = time.Second
 	// parentProgressTimeout is how long the reads of a parent may fail without progress, while the repository answers
@@ -79,9 +81,25 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 		verified.location = header.Repository
 		clear(verified.keys)
 	}
+	damage, err := c.readUnverifiedPieces(ctx, store, header.GetTarget(), manifest, verified)
+	if damage.paths == nil && !repository.IsDamage(err) {
+		return err
+	}
+	// The damage must reach the catalog even if the caller has stopped waiting.
+	reportContext, cancelReport := context.WithTimeout(c.ctx, damageReportTimeout)
+	defer cancelReport()
+	return c.handleCutDamage(reportContext, store, damage, err, nil)
+}
+
+// readUnverifiedPieces has the nodes read the pieces of manifest that verified lacks, and adds the intact ones. store is
+// the repository of target. Nothing else may use verified meanwhile.
+func (c *coordinator) readUnverifiedPieces(ctx context.Context, store *repository.Repository, target catalog.Target, manifest repository.Manifest, verified *verifiedPieces) (cutDamage, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var damage cutDamage
 	var intactKeys []pieceKey
-	checker := c.newPieceChecker(&header, true)
+	checker := c.newPieceChecker(new(c.getHeader()), true)
+	checker.batch.Target = target
 	checker.batch.BytesPerSecond, checker.scrubBytesPerSecond = maxVerifiedBytesPerSecond, minVerifiedBytesPerSecond
 	checker.hasNoTryLimit = true
 	checker.onChecked = func(piece *repository.Piece, reason string) {
@@ -93,9 +111,10 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 		}
 	}
 	tableTimer := time.AfterFunc(recordReadTimeout, cancel)
-	err = store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) (err error) {
+	err := store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) (err error) {
 		tableTimer.Stop() // Each batch has its own timeout.
 		defer tableTimer.Reset(recordReadTimeout)
+		recordProgress(ctx, 0)
 		for index := 0; index < len(shard.Pieces) && err == nil; index++ {
 			if _, isVerified := verified.keys[computePieceKey(&shard.Pieces[index])]; !isVerified {
 				err = checker.addPiece(ctx, shard.Pieces[index])
@@ -108,13 +127,7 @@ func (c *coordinator) verifyCut(ctx context.Context, verified *verifiedPieces, m
 	for _, key := range intactKeys {
 		verified.keys[key] = struct{}{}
 	}
-	if damage.paths == nil && !repository.IsDamage(err) {
-		return cmp.Or(err, ctx.Err())
-	}
-	// The damage must reach the catalog even if the caller has stopped waiting.
-	reportContext, cancelReport := context.WithTimeout(c.ctx, damageReportTimeout)
-	defer cancelReport()
-	return c.handleCutDamage(reportContext, store, damage, err, nil)
+	return damage, cmp.Or(err, ctx.Err())
 }
 
 // verifyParents reads each restored cut on which later cuts would build. It returns when the term ends.
@@ -220,16 +233,55 @@ func (s *Service) VerifyLatestCut(ctx context.Context) error {
 }
 
 // VerifySafetySnapshot reads the snapshot id in full. It returns nil if that is intact, or if a user has deleted it. An error
-// for which repository.IsDamage is true means that this cluster cannot restore it. Any other error is no verdict.
-func (s *Service) VerifySafetySnapshot(ctx context.Context, id string) error {
+// for which repository.IsDamage is true means that this cluster cannot restore it. Any other error is no verdict, as when
+// the reads have made no progress for progressTimeout, unless that is 0.
+func (s *Service) VerifySafetySnapshot(ctx context.Context, id string, progressTimeout time.Duration) error {
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (struct{}, error) {
 		verified := c.verified.Load()
-		err := c.verifySnapshot(ctx, verified, id)
+		err := runWithProgressTimeout(ctx, progressTimeout, func(ctx context.Context) error { return c.verifySnapshot(ctx, verified, id) })
 		if err == nil {
 			c.verified.CompareAndSwap(verified, newVerifiedPieces()) // The keys of a large cut take much memory.
 		}
 		return struct{}{}, err
 	})
+	return err
+}
+
+// VerifySalvage reads the salvage copy id, which is a repository of its own at location, in full. Its errors are those of
+// VerifySafetySnapshot.
+func (s *Service) VerifySalvage(ctx context.Context, location, id string, progressTimeout time.Duration) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (struct{}, error) {
+		return struct{}{}, runWithProgressTimeout(ctx, progressTimeout, func(ctx context.Context) error { return c.verifySalvage(ctx, location, id) })
+	})
+	return err
+}
+
+func (c *coordinator) verifySalvage(ctx context.Context, location, id string) error {
+	if err := fault.Inject(PointSalvageVerification); err != nil {
+		return err
+	}
+	store, err := c.openRepository(ctx, location)
+	if err != nil {
+		return err
+	}
+	series, _, _ := repository.ParseID(id) // ReadManifest checks it.
+	manifest, err := store.ReadManifest(ctx, id)
+	if err != nil {
+		return err
+	}
+	recordProgress(ctx, 0)
+	history, err := store.ReadHistory(ctx, series)
+	if err != nil {
+		return err
+	}
+	if head := history.Head.Manifest; len(history.Problems) > 0 || head == nil || head.GetLink() != manifest.GetLink() {
+		return errors.Join(fmt.Errorf("the history does not end with snapshot %s: %w", id, base.ErrCorrupt), errors.Join(history.Problems...))
+	}
+	recordProgress(ctx, 0)
+	damage, err := c.readUnverifiedPieces(ctx, store, catalog.Target{Repository: location, Series: series}, manifest, newVerifiedPieces())
+	if damage.paths != nil {
+		return fmt.Errorf("%s: %w", damage.reason, base.ErrCorrupt)
+	}
 	return err
 }
 

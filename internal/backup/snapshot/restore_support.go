@@ -19,6 +19,9 @@ import (
 // The methods in this file are those that a restore uses. They work only on the coordinator, and a
 // successor can repeat any that returned cluster.ErrNotCoordinator.
 
+// safetyProgressTimeout exceeds barrier.StallTimeout and catalog.CommitTimeout, whose errors name the cause.
+const safetyProgressTimeout = 30 * time.Second
+
 // CreatePoint takes a cut that is no snapshot, and waits for the outcome. No client can submit or wait for its request.
 func (s *Service) CreatePoint(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
 	return s.createInternalSnapshot(ctx, catalog.PointRequestPrefix+requestID, maxAttempts)
@@ -56,9 +59,45 @@ func (s *Service) CheckUploads(ctx context.Context) error {
 	return err
 }
 
-// CreateSafetySnapshot takes a snapshot of the data that a restore replaces. Retention never deletes it.
+// CreateSafetySnapshot takes a snapshot of the data that a restore replaces. Retention never deletes it. Clients are
+// refused meanwhile, so it fails after safetyProgressTimeout without progress.
 func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
-	return s.createInternalSnapshot(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
+	requestID = catalog.SafetyRequestPrefix + requestID
+	outcomes := make(chan catalog.Outcome, 1)
+	err := runWithProgressTimeout(ctx, safetyProgressTimeout, func(ctx context.Context) error {
+		go s.followRequestProgress(ctx, requestID)
+		outcome, err := s.createInternalSnapshot(ctx, requestID, maxAttempts)
+		outcomes <- outcome
+		return err
+	})
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	return <-outcomes, nil
+}
+
+// followRequestProgress calls recordProgress until ctx ends. An upload that only repeats a failed one is no progress.
+func (s *Service) followRequestProgress(ctx context.Context, requestID string) {
+	var maxExportedBytes, maxMergedBytes int64
+	for syncutil.Sleep(ctx, time.Second) == nil {
+		c := s.coordinator.Load()
+		if c == nil {
+			continue
+		}
+		c.mutex.Lock()
+		outcome := c.manager.GetOutcome(c.readClock(), requestID)
+		c.mutex.Unlock()
+		previousBytes := maxExportedBytes + maxMergedBytes
+		for _, attempt := range outcome.Attempts {
+			maxExportedBytes = max(maxExportedBytes, attempt.ProcessedBytes)
+		}
+		if outcome.CatchUp != nil {
+			maxMergedBytes = max(maxMergedBytes, outcome.CatchUp.ProcessedBytes)
+		}
+		if maxExportedBytes+maxMergedBytes > previousBytes {
+			recordProgress(ctx, 0)
+		}
+	}
 }
 
 func (s *Service) createInternalSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {

@@ -116,6 +116,7 @@ func (s *Service) planCheckBuffers(pieces []repository.Piece, isUrgent bool) (bu
 func (s *Service) newScrubPacer(request scrubRequest) repository.Pacer {
 	limiter := rate.NewLimiter(rate.Limit(request.BytesPerSecond), 2<<20)
 	return func(ctx context.Context, byteCount int) error {
+		defer recordProgress(ctx, 0) // The previous read has ended.
 		priority := pace.PriorityBulk
 		if !request.IsUrgent {
 			priority = pace.PriorityScrub
@@ -268,6 +269,7 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 		nodeTimeout := timeout
 		if request.IsUrgent && node != c.member.id {
 			nodeTimeout = pieceCheckNodeTimeout + time.Duration(byteCount/p.scrubBytesPerSecond)*time.Second
+			recordProgress(ctx, nodeTimeout)
 		}
 		damages, err := c.callScrubbingNode(ctx, node, request, nodeTimeout)
 		if err == nil || node == c.member.id {

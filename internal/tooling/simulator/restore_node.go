@@ -171,9 +171,11 @@ func (n restoreNode) CreatePoint(ctx context.Context, requestID string, maxAttem
 // The simulated cuts have no parent, and their verifications find no damage. Package nodesim runs the real ones.
 func (restoreNode) WaitForParents(context.Context) error                    { return nil }
 func (restoreNode) VerifyLatestCut(context.Context) error                   { return nil }
-func (restoreNode) VerifySafetySnapshot(context.Context, string) error      { return nil }
 func (restoreNode) CheckUploads(context.Context) error                      { return nil }
 func (restoreNode) ReleaseKeptGenerations(func(base.Generation) bool) error { return nil }
+
+func (restoreNode) VerifySafetySnapshot(context.Context, string, time.Duration) error  { return nil }
+func (restoreNode) VerifySalvage(context.Context, string, string, time.Duration) error { return nil }
 
 func (restoreNode) ListKeptReplicas(restore.KeptGeneration) ([]restore.ReplicaState, error) {
 	return nil, nil

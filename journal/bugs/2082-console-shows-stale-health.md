@@ -8,4 +8,4 @@
 
 **Test.** `TestConsoleOverTLSShowsHealthAndALostMajority`.
 
-**Remains.** The legend stays live, the banner's time is wrong beside a damaged snapshot, "Writes backed up until" advances on an idle cluster without its repository, and long keys are cut without a mark.
+**Remains.** The legend stays live, the banner's time is wrong beside a damaged snapshot, and long keys are cut without a mark.

@@ -22,7 +22,7 @@ import (
 const (
 	// checkpointWindowKey gives every node Settings.CheckpointWindow. It is absent until that first differs from the default.
 	checkpointWindowKey = system.SharedPrefix + "checkpoint-window"
-	// chainStartKey gives every node the last time at which a large shard began a new chain.
+	// chainStartKey gives every node the last time at which a large shard began a new chain, or the series or the recipients changed.
 	chainStartKey = system.SharedPrefix + "chain-start"
 	// A node delays each checkpoint by up to checkpointDelayPerNode times the node count, at most maxCheckpointDelay.
 	checkpointDelayPerNode = 300 * time.Millisecond
@@ -54,20 +54,29 @@ func publishCheckpointWindow(update *system.Update, current *topology.Topology, 
 	}
 }
 
-// publishChainStart records the time if next has a large base that no increment leads to. A base has no tombstones,
-// so earlier checkpoints cannot serve the cuts that build on it.
+// publishChainStart records the time if the cuts or checkpoints up to now no longer give a fast restore. A cut of another
+// series uses no checkpoint, and one with other recipients is uploaded again.
 func publishChainStart(update *system.Update, current *topology.Topology, previous, next *catalog.Catalog) {
-	if !current.ClusterVersion.Supports(base.FeatureRestoreChecks) || isSameList(previous.Chains, next.Chains) {
-		return
+	leavesCuts := previous.Head.Cut.ID != "" && (previous.Series != next.Series || !slices.Equal(previous.Settings.Recipients, next.Settings.Recipients))
+	if current.ClusterVersion.Supports(base.FeatureRestoreChecks) && (leavesCuts || startsLargeChain(previous, next)) {
+		update.Puts = append(update.Puts, system.Put{Key: chainStartKey, Value: time.Now().UTC().AppendFormat(nil, time.RFC3339Nano)})
+	}
+}
+
+// startsLargeChain reports whether next has a large base that no increment leads to. A base has no tombstones,
+// so earlier checkpoints cannot serve the cuts that build on it.
+func startsLargeChain(previous, next *catalog.Catalog) bool {
+	if isSameList(previous.Chains, next.Chains) {
+		return false
 	}
 	isSameGeneration := previous.Generation == next.Generation && len(previous.Chains) == len(next.Chains)
 	for index, chain := range next.Chains {
 		isStaged := chain.InheritsBase || chain.MergeIndex <= repository.StagedIndex
 		if !isStaged && chain.Bytes >= contents.MinSkippedBaseBytes && (!isSameGeneration || !continuesChain(previous, index, chain)) {
-			update.Puts = append(update.Puts, system.Put{Key: chainStartKey, Value: time.Now().UTC().AppendFormat(nil, time.RFC3339Nano)})
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // continuesChain reports whether increments lead from previous.Chains[index] to chain, as contents.Snapshot.FindDelta needs.
@@ -137,12 +146,13 @@ func (s *Service) recordCheckpoints(ctx context.Context, report checkpointReport
 func (c *coordinator) getEarliestCheckpointTime() time.Time {
 	var earliestMillis int64
 	current := c.system.GetTopology()
+	minMillis := max(buildCheckpointPolicy(current).MinTime.UnixMilli(), 1) // A report can precede the last change of it.
 	for _, node := range current.Nodes {
 		stored, _ := c.checkpointReports.Load(node.ID)
 		report, _ := stored.(checkpointReport)
 		switch isCurrent := report.CoordinatorTerm == current.GetLeaderTerm(topology.SystemShard); {
 		case node.IsDown || isCurrent && !report.HasShards:
-		case !isCurrent || report.EarliestMillis == 0:
+		case !isCurrent || report.EarliestMillis < minMillis:
 			return time.Time{}
 		default:
 			earliestMillis = max(earliestMillis, report.EarliestMillis)

@@ -61,6 +61,8 @@ type coordinator struct {
 	// verified is replaced, and damagedParent cleared, when a restore begins.
 	verified      atomic.Pointer[verifiedPieces]
 	damagedParent atomic.Pointer[damagedParent]
+	// confirmedTime is the last covered time after which the repository has answered.
+	confirmedTime atomic.Pointer[time.Time]
 	// splitRuns is the last result of findUnflaggedPoints. It needs mutex.
 	splitRuns []repository.Run
 	// nodesWithoutIdentity is that of Status. It needs mutex.
@@ -92,6 +94,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 		NewSeries:       func() string { return repository.NewForkID(topology.ClusterID, rand.Uint32()) },
 		MaxAttemptBytes: catalog.DefaultMaxAttemptBytes, MergeInterval: catalog.DefaultMergeInterval,
 	}, stored, c.readClock())
+	c.confirmedTime.Store(selectInitialConfirmedTime(c.manager.GetCatalog().Window))
 	c.timer = time.AfterFunc(barrier.Never, func() { c.handle(c.manager.Tick) })
 	defer c.timer.Stop()
 	c.handle(func(now catalog.Clock) []catalog.Action {
@@ -110,6 +113,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go c.followOwnership()
 	go c.scrubSuspectedPaths()
 	go c.verifyParents()
+	go c.confirmCoveredTimes()
 	go c.restorePartialFlags()
 	go c.findUnflaggedPoints()
 	go c.watchRepositoryAccess()
@@ -364,7 +368,7 @@ func (c *coordinator) getStatus() Status {
 	status := Status{LatestID: latest.ID, LatestCutTime: latest.CutTime, Interval: settings.Interval, ScheduleState: stored.Schedule,
 		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), DamagedPoints: window.Damaged,
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
-		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
+		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(c.getConfirmedTime(stored.Window)), PointError: pointFailure,
 		CatchUp: catchUp, NodesWithoutIdentity: nodesWithoutIdentity, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
 	status.EarliestCheckpointTime, status.IsVerifyingRestoredCut = c.getEarliestCheckpointTime(), stored.HasUnverifiedParent()
 	if stored.Repository == "" {

@@ -80,7 +80,7 @@ func (catalogCollector) Collect(metrics chan<- prometheus.Metric) {
 	head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
 	addGauge("stillpoint_recovery_point_damaged_periods", "Periods of the recovery window whose points the scrub has found damaged.", float64(len(head.DamagedPoints)))
 	if stored.Settings.RecoveryInterval != 0 {
-		addAge("stillpoint_recovery_point_age_seconds", "Age of the oldest write that the newest recovery point may lack.", head.LimitToIntactPoints(stored.Window.CoveredTime))
+		addAge("stillpoint_recovery_point_age_seconds", "Age of the oldest write that the newest recovery point may lack.", head.LimitToIntactPoints(c.getConfirmedTime(stored.Window)))
 	}
 }
 

@@ -147,7 +147,8 @@ type Status struct {
 	EarliestCheckpointTime time.Time `json:"earliest_checkpoint_time,omitzero"`
 	// DamagedPoints lists the periods whose recovery points cannot be restored.
 	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
-	// CoveredTime is the last time at which the cluster had the contents of its newest recovery point.
+	// CoveredTime is the last time at which the cluster had the contents of its newest recovery point, and after which
+	// the repository has answered.
 	CoveredTime time.Time `json:"covered_time,omitzero"`
 	// PointError says why the last attempt failed, or why the repository cannot be written.
 	PointError string           `json:"point_error,omitempty"`

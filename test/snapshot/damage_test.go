@@ -2,6 +2,7 @@ package snapshot_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,7 +35,30 @@ func TestSnapshotDoesNotBuildOnACorruptPack(t *testing.T) {
 	})
 }
 
-// The check of a new snapshot skips a piece that it cannot read in time.
+// The check of a new snapshot skips a piece of this size.
+func TestSnapshotDoesNotBuildOnAPackThatWasStoredCorrupt(t *testing.T) {
+	t.Parallel()
+	const sizeMiB = 50
+	c := startClusterWithLargeValues(t, sizeMiB)
+	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: "repository.linked", Action: fault.ActionSleep})
+	wait := c.startSnapshot(0)
+	var packPath string
+	clustertest.WaitUntil(t, func() error {
+		paths, _ := filepath.Glob(filepath.Join(c.Repository, "data", "*", "n*"))
+		if len(paths) == 0 {
+			return errors.New("no pack is stored")
+		}
+		packPath = paths[0]
+		return nil
+	})
+	c.flipByte(packPath)
+	c.SetFaultPoints(c.Nodes()[0])
+	if count := c.MustVerifySnapshot(wait().ID).KeyCount; count != sizeMiB {
+		t.Errorf("key count = %d, expected %d", count, sizeMiB)
+	}
+}
+
+// The piece was intact when it was read back, and the check of a new snapshot skips one that it cannot read in time.
 func TestLimitSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
 	c, packPath := startClusterWithLargePiece(t, 50)
 	c.flipByte(packPath)

@@ -169,6 +169,12 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 	}
 	go watchDiskSpace(ctx, s.config.Engine.GetDiskSpace, cancel)
 	results, err = export.WriteRanges(repository.RequireCluster(ctx, plan.Series), request)
+	// Clients are refused during the export of fenced shards, and the restore has that cut read in full.
+	if isFenced := plan.IsUnpaced && request.Pin != nil; err == nil && !isFenced {
+		if err = s.readBackPieces(ctx, request, results); err != nil {
+			results = nil
+		}
+	}
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -90,6 +90,7 @@ Each file records one decision: the problem, the options with their figures, and
 ## Identity, membership and placement
 
 - [Declared identity](declared-identity.md)
+- [The tests that two redesigns replaced](replaced-tests.md)
 - [The incarnation](incarnation.md)
 - [Registers in place of listings](witness-registers.md)
 - [An address is not an identity](cluster-identity.md)

@@ -154,7 +154,12 @@ func (j *Joiner) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 	}
 	request := newRegistration(j.Node)
 	request.IsMember = !j.namesCluster() // The callee then does not add the server.
-	joined, err := requestJoin(ctx, j.Transport, address, request)
+	var joined *topology.Topology
+	if request.ClusterID == "" && !request.IsMember {
+		joined, err = j.joinIfSeedsAgree(ctx, address, request)
+	} else {
+		joined, err = requestJoin(ctx, j.Transport, address, request)
+	}
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,8 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Form a cluster from started servers",
 		Long: `Form a cluster from the running servers that are connected through their --join addresses,
-and wait until every shard serves. Running it again with the same flags changes nothing.`,
+and wait until every shard serves. Running it again with the same flags changes nothing,
+and fails while a node is down.`,
 		Example: `  stillpoint init --admin 127.0.0.1:7002 --shards 64 --repository /mnt/snapshots
   stillpoint init --admin db1:7002 --nodes 400 --shards 12000 --repository s3://bucket/stillpoint`,
 	}

@@ -25,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 		Example: "  stillpoint status --admin 127.0.0.1:7002 --json",
 	}
 	connection := addAdminFlags(command)
-	mustBeHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica can take writes, so that any one node may stop, and the nodes' identity files decrypt the newest cut")
+	mustBeHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica can take writes, so that any one node may stop, no transaction is partial, and the nodes' identity files decrypt the newest cut")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.newClient()
 		if err != nil {

@@ -6,7 +6,7 @@
 
 **Fix.** `--overwrite` always has a file, and syncs it before each overwrite. The id of a transaction follows from the two cuts and its keys, which are a batch or a part of it that halving gives, so a later run finds it with `TXNSTATUS`. An id for each key would have cost a hundred times the transactions, and a local file does not follow the operator to another machine.
 
-**Tests.** `TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong`. The sync was checked with a power loss of a loop device, and has no test in the project.
+**Tests.** `TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong`. `TestRevertSyncsAConflictBeforeItOverwritesTheKey` traces the system calls.
 
 **Faults of the first fix,** found by an independent model that read it. Only conflicts without `--overwrite` were looked up, so a repetition discarded deposits on repaired keys, and undid a later write that equalled the state of `--to`. The batches depended on the number of cores and on a low rate. The guards of `--overwrite` could exceed the size of a request (`TestRevertOverwritesValuesThatExceedOneRequest`).
 

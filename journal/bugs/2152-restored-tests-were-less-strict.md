@@ -12,5 +12,5 @@
 | frontend `TestHeavyTransactionsBeyondTheLimitOfAStalledNodeAreRefused` | It covers bytes too. |
 | frontend `TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds` | Two connections fill the node. |
 | txn `TestSuspectedParticipantGetsEarlyAnswers` | It covers a frozen node with both protocols. |
-| pace `TestKnownIssueBulkLoadOnEightConnectionsIsRefused`, `TestKnownIssueClosedLoopWithDeepPipelinesIsRefused` | Expected failures of [bug 2151](2151-bounded-closed-loops-are-refused.md) |
+| pace `closed_loop_test.go` | [Bug 2151](2151-bounded-closed-loops-are-refused.md) |
 | txn `TestKnownIssueRepeatedStallOfAParticipantGivesUnknown` | An expected failure: the cost of [bug 2053](2053-repeated-pauses-delay-transactions.md) |

@@ -43,12 +43,18 @@ type Client struct {
 	waiter *waiter
 	// waitCount is the number of its goroutines that wait.
 	waitCount int
+	// backlog is the last result of measureBacklog, less the cost that has been admitted since.
+	measureBacklog func() Backlog
+	backlog        Backlog
+	demand         demandTrend
 }
 
 // usage has the admitted cost of a client since startTime, and that of the node until then.
 type usage struct {
 	startTime             time.Duration
 	cost, earlierNodeCost int
+	// peakDemand is the highest cost that the client had outstanding meanwhile.
+	peakDemand int
 }
 
 // waiter is a write that waits for room in one window.
@@ -84,6 +90,7 @@ func (c *Client) SetUser(name string) {
 }
 
 func (c *Client) addCost(cost int) {
+	c.controller.clientCost += cost
 	wasActive := c.cost > 0
 	c.cost += cost
 	switch isActive := c.cost > 0; {
@@ -93,6 +100,10 @@ func (c *Client) addCost(cost int) {
 			c.controller.activeUserCount++
 		}
 	case wasActive && !isActive:
+		if c.waitCount == 0 && c.demand.peakCost > 0 {
+			c.setBacklogCost(0)
+			c.demand.startTime = c.controller.getTime() // A larger batch may follow.
+		}
 		c.user.activeClientCount--
 		if c.user.activeClientCount == 0 {
 			c.controller.activeUserCount--
@@ -106,16 +117,20 @@ func (c *Client) isLight(now time.Duration) bool {
 }
 
 // recordAdmission makes the node prefer latency to throughput for a light client. Without an overload, that client
-// must also write clearly less than the mean, because a closed loop's backlog gathers on some of its connections.
+// must also write clearly less than the mean, because a closed loop's backlog gathers on some of its connections, and
+// have less outstanding, because a client that sends batches writes nothing between them.
 func (c *Client) recordAdmission(now time.Duration, cost int) {
 	a := c.controller
 	a.contention.recordOutcomes(1, 0)
+	c.setBacklogCost(max(c.backlog.Cost-cost, 0))
 	c.usage.cost, a.admittedCost = c.usage.cost+cost, a.admittedCost+cost
+	c.usage.peakDemand = max(c.usage.peakDemand, c.cost+c.backlog.Cost)
 	if now-c.usage.startTime < usageInterval {
 		return
 	}
-	isSmall := c.usage.cost*c.countShares() < (a.admittedCost-c.usage.earlierNodeCost)*4/5
-	if c.isLight(now) && (isSmall || a.contention.isOverloaded(now)) {
+	isSmall := c.usage.cost*c.countShares() < (a.admittedCost-c.usage.earlierNodeCost)*4/5 &&
+		c.usage.peakDemand*c.countShares() < (a.clientCost+a.backlogCost)*4/5
+	if c.isLight(now) && (isSmall || a.contention.refusesEarly(now)) {
 		a.lightClientEndTime = now + 2*limitRetention
 	}
 	c.usage = usage{startTime: now, earlierNodeCost: a.admittedCost}
@@ -232,6 +247,7 @@ func (c *Client) Admit(permit *Permit, write *Write, arrivalTime time.Time, batc
 		c.noteWait(now, now-waitStartTime)
 		if !isGranted {
 			c.noteWait(now, minOverloadDelay)
+			c.noteRefusal(now)
 			permit.windowCount = index
 			permit.release(now)
 			c.releaseCredit(now)
@@ -260,6 +276,7 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	a := c.controller
 	a.mutex.Lock()
 	c.addWaits(1)
+	c.sampleBacklog(a.getTime())
 	a.mutex.Unlock()
 	waitStartTime := a.getTime()
 	wait()
@@ -268,9 +285,15 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	defer a.mutex.Unlock()
 	c.isPipelined = true
 	c.noteWait(now, now-waitStartTime)
-	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), waitPipelineDepth)
+	c.sampleBacklog(now)
+	shape := c.getLoadShape(now)
+	if a.isExemptForBarrier(now) {
+		shape = shapeUnknown
+	}
+	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), waitPipelineDepth, shape)
 	c.addWaits(-1)
 	if hasTimedOut {
+		c.noteRefusal(now)
 		a.recordRefusals(1)
 		return ErrShareExceeded
 	}
@@ -287,7 +310,7 @@ func (c *Client) mayWait(now time.Duration, w *window, write *Write, arrivalTime
 	a := c.controller
 	a.noteDelayedWrite(now, w)
 	if c.cost == write.Cost && (!c.isPipelined || w.isStalled(now) || a.isNetworkLimited(now)) {
-		return !a.contention.observeWait(now, now-arrivalTime, waitIdle)
+		return !a.contention.observeWait(now, now-arrivalTime, waitIdle, shapeUnknown)
 	}
 	isBlocked := w.isBlocked(now, write.Cost) && now-w.progressTime >= idleClientTimeout && !a.isBarrierBacklog(now)
 	if write.IsPlain { // A bulk load outlasts a slow sync.
@@ -295,14 +318,18 @@ func (c *Client) mayWait(now time.Duration, w *window, write *Write, arrivalTime
 	}
 	// A bulk load is slowed down only by its own writes.
 	isExcluded := c.cost == write.Cost && now-arrivalTime >= idleClientTimeout
-	return !a.contention.observeWait(now, now-arrivalTime, waitPipelined) && !isBlocked && !isExcluded
+	hasTimedOut := a.contention.observeWait(now, now-arrivalTime, waitPipelined, c.getLoadShape(now))
+	return !hasTimedOut && !isBlocked && !isExcluded || c.awaitsRate(now, w, now-arrivalTime)
 }
 
 // waitForGrant reports whether w has counted the write. It releases the mutex while it waits.
 func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTime time.Duration) bool {
 	a, cost := c.controller, write.Cost
 	now := a.getTime()
-	if !c.mayWait(now, w, write, arrivalTime) {
+	if c.isPipelined {
+		c.sampleBacklog(now)
+	}
+	if !c.mayWait(now, w, write, arrivalTime) && !c.mayExceedLimit(now, w) {
 		return false
 	}
 	waiting := &waiter{client: c, window: w, cost: cost, batchCost: batchCost, granted: make(chan struct{})}
@@ -325,7 +352,13 @@ func (c *Client) waitForGrant(w *window, write *Write, batchCost int, arrivalTim
 		}
 		now = a.getTime()
 		a.mutex.Lock()
+		if c.isPipelined {
+			c.sampleBacklog(now)
+		}
 		w.grantWaiters(now) // No write finishes when a pause ends.
+	}
+	if !waiting.isGranted && c.mayExceedLimit(now, w) {
+		waiting.grant(now)
 	}
 	waiting.remove()
 	c.addWaits(-1)
@@ -337,6 +370,8 @@ func computeCheckDelay(delay time.Duration, isIdle bool) time.Duration {
 	switch {
 	case delay < pipelineTimeout && !isIdle:
 		return pipelineTimeout - delay
+	case delay < idleClientTimeout && !isIdle: // The backlog is sampled meanwhile.
+		return min(idleClientTimeout-delay, pipelineTimeout)
 	case delay < idleClientTimeout:
 		return idleClientTimeout - delay
 	default:

@@ -11,7 +11,8 @@ const (
 	maxBulkClientCount = 2
 	// A burst lasts up to maxBurstDuration, and a gap of maxContentionGap ends it.
 	maxBurstDuration, maxContentionGap = 250 * time.Millisecond, 250 * time.Millisecond
-	// maxBacklogDelay is the longest wait behind a full pipeline, as in a closed loop that exceeds its depth.
+	// maxBacklogDelay is the longest wait behind a full pipeline, as in a closed loop that exceeds its depth or in a bulk
+	// load. idleClientTimeout replaces it once the demand is seen to rise.
 	maxBacklogDelay = time.Second
 	// maxWaitDuration ends any wait for one window, also that of a bulk load. It exceeds the 1.5 s after which
 	// a write in progress times out and frees its room.
@@ -27,8 +28,10 @@ type contention struct {
 	// waiterCount is the number of clients that wait.
 	waiterCount int
 	// manyWaits has more waiting clients than a bulk load.
-	manyWaits       period
-	overloadEndTime time.Duration
+	manyWaits                            period
+	overloadEndTime, earlyRefusalEndTime time.Duration
+	// hasRefusedQuietClient means that an early refusal has hit a client that had stopped sending, as a closed loop does.
+	hasRefusedQuietClient bool
 	// admissionBalance is the number of admitted writes less that of refused ones, within maxAdmissionBalance of 0.
 	admissionBalance int
 }
@@ -45,26 +48,41 @@ const (
 	waitPipelineDepth
 )
 
-// observeWait records that a write has no room, delay after its arrival, and reports whether it must be refused.
-func (c *contention) observeWait(now, delay time.Duration, kind waitKind) (hasTimedOut bool) {
+// observeWait records that a write has no room, delay after its arrival, and reports whether its wait has ended.
+func (c *contention) observeWait(now, delay time.Duration, kind waitKind, shape loadShape) (hasTimedOut bool) {
 	if c.waiterCount > maxBulkClientCount {
 		c.manyWaits.extend(now)
 	}
 	switch {
 	case kind == waitIdle:
 		return delay >= idleClientTimeout
-	case c.isOverloaded(now):
-		hasTimedOut = delay >= pipelineTimeout
-	case kind == waitPipelined:
-		hasTimedOut = delay >= idleClientTimeout && c.manyWaits.hasLasted(now, 0)
+	case c.refusesEarly(now) || c.isOverloaded(now) && shape == shapeRising:
+		return delay >= pipelineTimeout
+	case kind == waitPipelineDepth && shape != shapeRising:
+		return delay >= maxBacklogDelay && c.isLasting(now)
 	default:
-		hasTimedOut = delay >= maxBacklogDelay && c.isLasting(now)
+		return delay >= idleClientTimeout && (c.isOverloaded(now) || c.manyWaits.hasLasted(now, 0))
 	}
-	if hasTimedOut && c.isLasting(now) {
-		c.overloadEndTime = now + overloadRetention
-	}
-	return hasTimedOut
 }
+
+// observeRefusal records the refusal of a pipelined write. Only a rising demand starts an overload. Early refusals would
+// sustain themselves in a closed loop, so they end after that of a quiet client, until the demand is seen to rise again.
+func (c *contention) observeRefusal(now time.Duration, isRising, isClientQuiet bool) {
+	switch {
+	case c.refusesEarly(now):
+		c.overloadEndTime, c.hasRefusedQuietClient = now+overloadRetention, c.hasRefusedQuietClient || isClientQuiet
+	case isRising && c.isLasting(now):
+		c.overloadEndTime, c.hasRefusedQuietClient = now+overloadRetention, false
+	default:
+		return
+	}
+	if !c.hasRefusedQuietClient {
+		c.earlyRefusalEndTime = c.overloadEndTime
+	}
+}
+
+// refusesEarly reports whether pipelineTimeout applies to every pipelined write.
+func (c *contention) refusesEarly(now time.Duration) bool { return now < c.earlyRefusalEndTime }
 
 // isLasting reports whether the waits are more than a burst.
 func (c *contention) isLasting(now time.Duration) bool {

@@ -52,6 +52,21 @@ func TestKnownIssueStartOfAFloodRefusesALightClient(t *testing.T) {
 	testkit.ExpectFailure(t, violation, `refusals of the light client in the first`)
 }
 
+// The node admits the flood as a burst, and the writes of the light client queue behind that.
+func TestKnownIssueStartOfAFloodDelaysALightClient(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runNodeModel(t, func(_ *testing.T, n *nodeModel) {
+		resource := &resourceModel{shardCount: 10, baseDelay: 5 * time.Millisecond, capacity: 10}
+		light, flood := n.addLoad(resource, "", 1), n.addLoad(resource, "", 4)
+		light.rate, flood.rate = 1, 30
+		if n.runFor(time.Second); light.getP99() > maxWriteDelay {
+			violation = fmt.Errorf("p99 of the light client = %v, expected at most %v", light.getP99(), maxWriteDelay)
+		}
+	})
+	testkit.ExpectFailure(t, violation, `^p99 of the light client = \d{3}ms`)
+}
+
 // Resends and other tenants take processor time from the node, so no cut of its limit shortens its delay.
 func TestRefusingNodeThatIsSlowAtAnyLoadKeepsItsUsualRate(t *testing.T) {
 	t.Parallel()

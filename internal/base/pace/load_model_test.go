@@ -25,7 +25,15 @@ type resourceModel struct {
 type modelWrite struct {
 	permit                 Permit
 	load                   *loadModel
+	socket                 *socketModel
 	arrivalTime, startTime time.Time
+}
+
+// socketModel has the arrival times of the unread writes of a connection.
+type socketModel struct {
+	arrivalTimes chan time.Time
+	sendTime     time.Time
+	pendingCount int
 }
 
 // loadModel is an open loop of rate transfers in each millisecond, or a closed loop of concurrency transfers.
@@ -33,7 +41,9 @@ type loadModel struct {
 	rate, concurrency, cost int
 	byteCount               int
 	isPlain                 bool
-	sockets                 []chan time.Time
+	// batchSize makes each connection a closed loop that sends that many transfers, and then awaits all their replies.
+	batchSize               int
+	sockets                 []*socketModel
 	sentCount, pendingCount int
 	// refusedCount, maxRefusalDelay and delays cover the last call of nodeModel.runFor.
 	refusedCount    int
@@ -41,6 +51,14 @@ type loadModel struct {
 	delays          []time.Duration
 	// maxAdmissionDelay is the longest time from the arrival of a write until its admission.
 	maxAdmissionDelay time.Duration
+}
+
+func (l *loadModel) sendWrites(socket *socketModel, count int) {
+	l.pendingCount, l.sentCount = l.pendingCount+count, l.sentCount+count
+	socket.pendingCount, socket.sendTime = socket.pendingCount+count, time.Now()
+	for range count {
+		socket.arrivalTimes <- socket.sendTime
+	}
 }
 
 func (l *loadModel) getP99() time.Duration {
@@ -65,9 +83,9 @@ func runNodeModel(t *testing.T, test func(*testing.T, *nodeModel)) {
 
 func (n *nodeModel) stop() {
 	for _, load := range n.loads {
-		load.rate, load.concurrency = 0, 0
+		load.rate, load.concurrency, load.batchSize = 0, 0, 0
 		for _, socket := range load.sockets {
-			close(socket)
+			close(socket.arrivalTimes)
 		}
 	}
 	for _, resource := range n.resources {
@@ -82,8 +100,13 @@ func (n *nodeModel) addLoad(resource *resourceModel, userName string, connection
 		n.resources = append(n.resources, resource)
 	}
 	for range connectionCount {
-		client, socket := n.pacer.GetAdmission().NewClient(), make(chan time.Time, 400_000/connectionCount)
+		client, socket := n.pacer.GetAdmission().NewClient(), &socketModel{arrivalTimes: make(chan time.Time, 400_000/connectionCount)}
 		client.SetUser(userName)
+		client.SetBacklogSource(func() Backlog {
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			return Backlog{Cost: len(socket.arrivalTimes) * load.cost, QuietDuration: time.Since(socket.sendTime)}
+		})
 		load.sockets = append(load.sockets, socket)
 		go n.readSocket(socket, client, resource, load)
 	}
@@ -92,18 +115,18 @@ func (n *nodeModel) addLoad(resource *resourceModel, userName string, connection
 }
 
 // readSocket acts as the reader of a connection.
-func (n *nodeModel) readSocket(socket chan time.Time, client *Client, resource *resourceModel, load *loadModel) {
+func (n *nodeModel) readSocket(socket *socketModel, client *Client, resource *resourceModel, load *loadModel) {
 	requestCount := 0
-	for arrivalTime := range socket {
+	for arrivalTime := range socket.arrivalTimes {
 		requestCount++
-		next, write := &modelWrite{load: load, arrivalTime: arrivalTime}, Write{Cost: load.cost, ByteCount: load.byteCount, IsPlain: load.isPlain, NodeCount: 3}
+		next, write := &modelWrite{load: load, socket: socket, arrivalTime: arrivalTime}, Write{Cost: load.cost, ByteCount: load.byteCount, IsPlain: load.isPlain, NodeCount: 3}
 		write.AddShard(base.ShardID(resource.firstShard+1+requestCount%resource.shardCount), resource.peer)
 		var err error
 		if !client.TryAdmit(&next.permit, &write) {
 			client.ReleaseCredit()
-			err = client.Admit(&next.permit, &write, arrivalTime, len(socket)*write.Cost)
+			err = client.Admit(&next.permit, &write, arrivalTime, len(socket.arrivalTimes)*write.Cost)
 		}
-		if len(socket) == 0 {
+		if len(socket.arrivalTimes) == 0 {
 			client.ReleaseCredit()
 		}
 		n.mutex.Lock()
@@ -111,7 +134,7 @@ func (n *nodeModel) readSocket(socket chan time.Time, client *Client, resource *
 			next.startTime, resource.queue = time.Now(), append(resource.queue, next)
 			load.maxAdmissionDelay = max(load.maxAdmissionDelay, time.Since(arrivalTime))
 		} else {
-			load.pendingCount--
+			load.pendingCount, socket.pendingCount = load.pendingCount-1, socket.pendingCount-1
 			load.refusedCount, load.maxRefusalDelay = load.refusedCount+1, max(load.maxRefusalDelay, time.Since(arrivalTime))
 		}
 		n.mutex.Unlock()
@@ -127,9 +150,12 @@ func (n *nodeModel) runFor(duration time.Duration) {
 	for range duration.Milliseconds() {
 		for _, load := range n.loads {
 			for range max(load.rate, load.concurrency-load.pendingCount) {
-				load.pendingCount++
-				load.sentCount++
-				load.sockets[load.sentCount%len(load.sockets)] <- time.Now()
+				load.sendWrites(load.sockets[(load.sentCount+1)%len(load.sockets)], 1)
+			}
+			for index := 0; load.batchSize > 0 && index < len(load.sockets); index++ {
+				if load.sockets[index].pendingCount == 0 {
+					load.sendWrites(load.sockets[index], load.batchSize)
+				}
 			}
 		}
 		for _, resource := range n.resources {
@@ -151,6 +177,7 @@ func (r *resourceModel) finishWrites() {
 		finished := r.queue[0]
 		finished.permit.Finish(true)
 		finished.load.pendingCount--
+		finished.socket.pendingCount--
 		finished.load.delays, r.queue = append(finished.load.delays, time.Since(finished.arrivalTime)), r.queue[1:]
 	}
 }

@@ -55,8 +55,9 @@ type window struct {
 	// targetCost is the cost in progress at which meanRate would give the target delay of the last round.
 	targetCost float64
 	// usualCost is the mean cost in progress, without queues, of the rounds in which no write has waited.
-	usualCost float64
-	round     round
+	usualCost     float64
+	round         round
+	saturatedRate rateMeter
 	// minLimitStartTime is since when the rounds have been slow although the window was full at its lowest limit.
 	// minLimitDelay is the lowest delay of a write since then.
 	minLimitStartTime, minLimitDelay time.Duration

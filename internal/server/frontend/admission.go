@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -10,8 +11,14 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// maxUnchargedCost bounds the plain writes that follow an admitted one without a call of the controller.
-const maxUnchargedCost = 16
+const (
+	// maxUnchargedCost bounds the plain writes that follow an admitted one without a call of the controller.
+	maxUnchargedCost = 16
+	// maxSendBufferBytes is the default of Linux. A client whose writes a full receive buffer holds back blocks beyond it.
+	maxSendBufferBytes = 4 << 20
+	// markInterval, times the number of pending marks, is the least time between two marks of a stream.
+	markInterval = 5 * time.Millisecond
+)
 
 // peerNetwork implements pace.Network.
 type peerNetwork struct{ *transport.Transport }
@@ -33,17 +40,57 @@ type admissionState struct {
 	// and unchargedBytes, which the next admission includes.
 	groups                        []base.GroupID
 	unchargedCost, unchargedBytes int
+	// requestCost is that of the last write.
+	requestCost int
 	// hasCredit is set from a wait for admission until the batch is submitted.
 	hasCredit bool
 	// hasWaited means that a write of the last socket read has waited for admission.
 	hasWaited bool
+	// hasGrownBuffer means that the receive buffer has room for the backlog of a closed loop.
+	hasGrownBuffer bool
 	// nextError, if not nil, refuses the next write of the last socket read.
 	nextError error
 	// backlogTime is when the requests of the last socket read may have arrived at the earliest.
 	backlogTime time.Time
-	// At markTime, the client had sent only the first markBytes of the stream.
-	markTime  time.Time
-	markBytes uint64
+	// marks is in order of time, and has only those that the reader has not passed.
+	marks []streamMark
+	// position is nil until the first wait.
+	position atomic.Pointer[streamPosition]
+}
+
+// streamMark records that the client had sent at most byteCount bytes at time.
+type streamMark struct {
+	time      time.Time
+	byteCount uint64
+}
+
+// streamPosition is that of the reader at its last wait.
+type streamPosition struct {
+	readBytes, unparsedBytes uint64
+	costPerByte              float64
+	hasFilledBuffer          bool
+}
+
+// publishPosition precedes a wait of the reader. It assumes that each later request has requestCost too.
+func (c *connection) publishPosition(requestCost int) {
+	unparsedBytes := min(uint64(c.reader.GetUnparsedBytes()), c.totalReadBytes)
+	costPerByte := float64(requestCost) * float64(c.commandCount) / float64(max(c.totalReadBytes-unparsedBytes, 1))
+	c.admission.position.Store(&streamPosition{c.totalReadBytes, unparsedBytes, costPerByte, c.hasFilledBuffer})
+}
+
+// measureBacklog may run on any goroutine.
+func (c *connection) measureBacklog() pace.Backlog {
+	position := c.admission.position.Load()
+	if position == nil {
+		return pace.Backlog{}
+	}
+	sentBytes, isKnown := getTotalSentBytes(c.tcpSocket)
+	byteCount := max(sentBytes, position.readBytes) - position.readBytes + position.unparsedBytes
+	backlog := pace.Backlog{Cost: int(float64(byteCount) * position.costPerByte), IsTruncated: !isKnown && (sentBytes > 0 || position.hasFilledBuffer)}
+	if isKnown {
+		backlog.QuietDuration = getQuietDuration(c.tcpSocket)
+	}
+	return backlog
 }
 
 // getAdmissionClient returns the client with the share of the connection's current user.
@@ -51,6 +98,7 @@ func (c *connection) getAdmissionClient() *pace.Client {
 	state := &c.admission
 	if state.client == nil {
 		state.client = c.server.pacer.GetAdmission().NewClient()
+		state.client.SetBacklogSource(c.measureBacklog)
 	}
 	if state.user != c.user {
 		state.user = c.user
@@ -70,6 +118,7 @@ func (c *connection) admitWrite(call *call) error {
 		return err
 	}
 	state, cost, isPlain := &c.admission, call.computeWriteCost(), call.kind != callTransaction
+	state.requestCost = cost
 	isGroupAdmitted := isPlain && slices.Contains(state.groups, call.request.Group)
 	if isGroupAdmitted && state.unchargedCost+cost < maxUnchargedCost {
 		state.unchargedCost += cost
@@ -95,6 +144,7 @@ func (c *connection) admitWrite(call *call) error {
 func (c *connection) waitForAdmission(call *call, write *pace.Write, requestCost int) error {
 	state := &c.admission
 	c.submitBatch()
+	c.publishPosition(requestCost)
 	// The encoding of a request is at least a third as large as its arguments in memory.
 	maxUnparsedCount := 3 * c.reader.GetUnparsedBytes() / max(call.byteCount-callOverheadBytes, 1)
 	err := state.client.Admit(&call.permit, write, state.backlogTime, requestCost*maxUnparsedCount)
@@ -106,6 +156,7 @@ func (c *connection) waitForAdmission(call *call, write *pace.Write, requestCost
 func (c *connection) waitForCapacity(isAdmitted bool) {
 	state := &c.admission
 	if isAdmitted && c.pipeline.isAtMaxDepth() {
+		c.publishPosition(state.requestCost)
 		state.hasWaited, state.nextError = true, state.client.WaitForPipeline(state.backlogTime, c.pipeline.waitForCapacity)
 		return
 	}
@@ -144,6 +195,10 @@ func (s *admissionState) resume() {
 // without bound, because each part of it is admitted soon after it is read.
 func (c *connection) findBacklogTime() time.Time {
 	c.admission.nextError = nil
+	if c.hasFilledBuffer && c.admission.client != nil && !c.admission.hasGrownBuffer {
+		c.admission.hasGrownBuffer = true
+		growReceiveBuffer(c.tcpSocket) // The sender learns of the room only from a read.
+	}
 	switch {
 	case !c.admission.hasWaited:
 		return time.Time{}
@@ -161,17 +216,24 @@ func (c *connection) findBacklogTime() time.Time {
 // advanceBacklogTime bounds the age of a backlog that never ends but does not grow, as that of a closed loop.
 func (c *connection) advanceBacklogTime() {
 	state := &c.admission
-	if c.totalReadBytes < state.markBytes {
+	for len(state.marks) > 0 && state.marks[0].byteCount <= c.totalReadBytes {
+		if state.marks[0].time.After(state.backlogTime) {
+			state.backlogTime = state.marks[0].time
+		}
+		state.marks = state.marks[1:]
+	}
+	now := time.Now()
+	if count := len(state.marks); count > 0 && now.Sub(state.marks[count-1].time) < time.Duration(count)*markInterval {
 		return
 	}
-	if state.markTime.After(state.backlogTime) {
-		state.backlogTime = state.markTime
+	sentBytes, isKnown := getTotalSentBytes(c.tcpSocket)
+	if sentBytes == 0 {
+		return // The socket has no statistics.
 	}
-	if sentBytes, isKnown := getTotalSentBytes(c.tcpSocket); isKnown {
-		state.markTime, state.markBytes = time.Now(), sentBytes
-	} else {
-		growReceiveBuffer(c.tcpSocket)
+	if !isKnown {
+		sentBytes += maxSendBufferBytes
 	}
+	state.marks = append(state.marks, streamMark{now, sentBytes})
 }
 
 func (c *call) getArgumentBytes() int { return c.byteCount - callOverheadBytes }

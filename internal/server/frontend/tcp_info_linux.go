@@ -3,6 +3,7 @@ package frontend
 import (
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -43,6 +44,11 @@ func growReceiveBuffer(socket net.Conn) {
 
 // getTotalReceivedBytes returns how many bytes of the stream the kernel has received, read or not.
 func getTotalReceivedBytes(socket net.Conn) uint64 { return readTCPInfo(socket).Bytes_received }
+
+// getQuietDuration returns the time since the kernel last received data.
+func getQuietDuration(socket net.Conn) time.Duration {
+	return time.Duration(readTCPInfo(socket).Last_data_recv) * time.Millisecond
+}
 
 // getTotalSentBytes is getTotalReceivedBytes, but isKnown only if a full receive buffer holds back none at the peer.
 // Linux keeps the window open while half of that buffer is free. tcpi_rcv_wnd would be exact, but needs Linux 6.2.

@@ -19,6 +19,7 @@
 **Cause.** The read behind the fence had all of the driver's retries, after a check of the new cut that could take 8 s.
 
 **Fix.** The read fails after 5 s in which no request has ended. Another node's batch has its own timeout, which extends that. The check before it ends after 2 s, because the full read follows.
+Through a proxy before a local S3 server, clients were then refused for 7.5 s with 503 and for 11 s with reads that hang (one run each, on busy cores).
 
 | Other wait behind the fence | Limit |
 |---|---|

@@ -2,7 +2,6 @@ package snapshot_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,8 +44,8 @@ func TestSnapshotDoesNotBuildOnAPackThatWasStoredCorrupt(t *testing.T) {
 	var packPath string
 	clustertest.WaitUntil(t, func() error {
 		paths, _ := filepath.Glob(filepath.Join(c.Repository, "data", "*", "n*"))
-		if len(paths) == 0 {
-			return errors.New("no pack is stored")
+		if len(paths) != 2 {
+			return fmt.Errorf("paths = %v, expected a whole pack under its own and its temporary name", paths)
 		}
 		packPath = paths[0]
 		return nil

@@ -1,7 +1,7 @@
 # The tests that two redesigns replaced
 
 [Declared identity](declared-identity.md) (9e08b8ec) deleted 55 tests, and [the transaction checksum](transaction-checksum.md) (86da2a00) 14. An independent model matched them to today's, by name and
-comment, and by body where those were unclear. It did not rerun them. Names lack the prefix `Test`, and `KI` stands for `KnownIssue`.
+comment, and by body where those were unclear. It reran only the last. Names lack the prefix `Test`, and `KI` stands for `KnownIssue`.
 
 ## Copies
 
@@ -32,11 +32,11 @@ These have no test:
 
 ## Marks
 
-Ten tests were renamed in the same commit, from "mark" to "partial", and the other four have these successors:
+Ten tests were renamed in the same commit, from "mark" to "partial", and these are the other four:
 
 | Deleted | Today |
 |---|---|
 | `KICutRevivesHalfOfADiscardedTransaction` | `ChecksumShowsACutThatRevivesHalfOfADiscardedTransaction` |
 | `KIRecoveryLeavesALargeTransactionPartial` | `CutsArePartialFromTheAcceptanceOfAPartialTransactionUntilItsRepair` |
 | `KIVolumeSnapshotsWithoutALaterRecordHavePartialTransactions` | `VolumeSnapshotsWithoutALaterRecordGetOneRedo` |
-| `LossOfAnUnlistedRepairGivesATimeRange` | `ReportTakesOverFindingsUnlessTheirRepairSurvives`, for one recovery. The loss of a repair two recoveries back has no test. |
+| `LossOfAnUnlistedRepairGivesATimeRange` | It had none, and [failed](bugs/2255-report-omitted-an-older-lost-repair.md) when it was run again. It is restored. |

@@ -47,6 +47,8 @@ type Report struct {
 	EarlierUnlistedUntil time.Time `json:"earlier_unlisted_until,omitzero"`
 	// RepairTime is when the operator last confirmed a repair, possibly that of an earlier report.
 	RepairTime time.Time `json:"repair_time,omitzero"`
+	// UnlistedRepairTime is the last RepairTime of findings that the report does not list.
+	UnlistedRepairTime time.Time `json:"unlisted_repair_time,omitzero"`
 	// EarlierCutTimes has the time of the cut from which an earlier recovery has last loaded each shard.
 	EarlierCutTimes map[base.ShardID]time.Time `json:"earlier_cut_times,omitempty"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.

@@ -302,6 +302,7 @@ func planRedoOfCopies(coordinator *cluster.Coordinator, previous Report, shards 
 	isUnfinished := isRedoUnchecked(current) || previous.isPending()
 	if previous.Generation == current.Generation && (isUnfinished || current.HasPartialTransactions()) {
 		report = previous
+		report.addUnlistedRepair(time.UnixMilli(startMillis).Before)
 	} else {
 		report.EarlierCutTimes = previous.listCutTimes(current.Generation)
 		report.addUnrepaired(finished, current.HasPartialTransactions(), time.UnixMilli(startMillis).Before)

@@ -349,14 +349,17 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		}
 		if report.HasPartialTransactions {
 			finished.EarlierUnlistedUntil = fault.Now().UTC() // The system group may have missed a later report.
-			report.addUnrepaired(finished, true, nil)
+			report.addUnrepaired(finished, true, func(time.Time) bool { return false })
 		}
 		return report, nil
 	}
 	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && isRedoUnchecked(current))
 	isUnconfirmed := current.HasPartialTransactions()
 	if isUnfinished {
-		finished = Report{EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil, RepairTime: previous.RepairTime}
+		finished = Report{
+			EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil,
+			RepairTime: previous.RepairTime, UnlistedRepairTime: previous.UnlistedRepairTime,
+		}
 		isUnconfirmed = finished.NeedsRepair()
 	}
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })

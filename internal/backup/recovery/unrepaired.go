@@ -89,6 +89,7 @@ func (s *Service) getLastReport(context.Context, admin.Empty) (Report, error) {
 // may be lost. hasLossFrom reports whether a shard may lack writes from before a time.
 func (r *Report) addUnrepaired(previous Report, isUnconfirmed bool, hasLossFrom func(time.Time) bool) {
 	if r.RepairTime = previous.RepairTime; !isUnconfirmed && (r.RepairTime.IsZero() || !hasLossFrom(r.RepairTime)) {
+		r.UnlistedRepairTime = r.RepairTime
 		return
 	}
 	result := searchResult{Suspects: slices.Clone(previous.EarlierTransactions), UnlistedUntil: previous.EarlierUnlistedUntil}
@@ -97,11 +98,20 @@ func (r *Report) addUnrepaired(previous Report, isUnconfirmed bool, hasLossFrom 
 	if !previous.NeedsRepair() {
 		r.EarlierUnlistedUntil = fault.Now().UTC() // The list was in an older report, or in that of another cluster.
 	}
+	r.UnlistedRepairTime = previous.UnlistedRepairTime
+	r.addUnlistedRepair(hasLossFrom)
 	byteCount := 0
 	for index, suspect := range r.EarlierTransactions {
 		if byteCount += elementOverheadBytes + len(suspect.ID); byteCount > maxNameListBytes {
 			r.EarlierTransactions, r.EarlierUnlistedUntil = r.EarlierTransactions[:index], fault.Now().UTC()
 			break
 		}
+	}
+}
+
+// addUnlistedRepair sets EarlierUnlistedUntil if the repair at UnlistedRepairTime may be lost.
+func (r *Report) addUnlistedRepair(hasLossFrom func(time.Time) bool) {
+	if !r.UnlistedRepairTime.IsZero() && hasLossFrom(r.UnlistedRepairTime) {
+		r.EarlierUnlistedUntil = fault.Now().UTC()
 	}
 }

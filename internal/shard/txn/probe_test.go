@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
 	"testing"
@@ -56,12 +57,43 @@ func (n *followerNode) ReadLogTail(base.GroupID, uint64) (multiraft.LogTail, boo
 	return tail, true
 }
 
+// frozenParticipant describes a transaction whose last participant freezes.
+type frozenParticipant struct {
+	isLinear, isOutsideCuts, isLogged, isApplied, hasDeadFollower bool
+	secondMembership                                              string
+	expectedErr                                                   error
+}
+
+// probeBesideFrozenParticipant probes the intent of that transaction on a healthy shard.
+func probeBesideFrozenParticipant(t *testing.T, test frozenParticipant) (hasCommit bool, duration time.Duration, err error) {
+	c := newTestCluster(t, 0, 6)
+	c.hasReplicaSets, c.prefersLinear = true, test.isLinear
+	home, reader, frozen := c.nodes[0], c.nodes[1], c.nodes[3]
+	if test.isLinear {
+		reader = home // The only other shard writes directly.
+	}
+	for _, follower := range []*followerNode{{c.nodes[4], frozen, test.isLogged, ""}, {c.nodes[5], frozen, false, test.secondMembership}} {
+		follower.core = NewCore(follower.id, follower, testRetention)
+	}
+	frozen.isSilent, c.nodes[5].isSilent = !test.isLogged && !test.isApplied, test.hasDeadFollower
+	c.credit(home.findKey(), reader.findKey(), frozen.findKey())
+	c.deliverAllPackets()
+	if test.isLogged {
+		frozen.proposals = nil
+	}
+	c.runRound()
+	if test.isLinear {
+		c.runRound()
+	}
+	frozen.isSilent = true
+	intent := reader.listIntents()[0]
+	intent.IsOutsideCuts = test.isOutsideCuts
+	hasCommit, err = reader.runProbe(intent)
+	return hasCommit, c.now, err
+}
+
 func TestReadBesideAFrozenParticipant(t *testing.T) {
-	for name, test := range map[string]struct {
-		isLinear, isOutsideCuts, isLogged, isApplied, hasDeadFollower bool
-		secondMembership                                              string
-		expectedErr                                                   error
-	}{
+	for name, test := range map[string]frozenParticipant{
 		"intent sent after the freeze":       {},
 		"direct write sent after the freeze": {isLinear: true},
 		"applied intent outside cuts":        {isApplied: true, isOutsideCuts: true},
@@ -72,32 +104,33 @@ func TestReadBesideAFrozenParticipant(t *testing.T) {
 		"two memberships":                    {secondMembership: "older", expectedErr: kv.ErrUndecided},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, 0, 6)
-			c.hasReplicaSets, c.prefersLinear = true, test.isLinear
-			home, reader, frozen := c.nodes[0], c.nodes[1], c.nodes[3]
-			if test.isLinear {
-				reader = home // The only other shard writes directly.
+			hasCommit, duration, err := probeBesideFrozenParticipant(t, test)
+			if hasCommit || !errors.Is(err, test.expectedErr) || duration >= 100*time.Millisecond {
+				t.Errorf("probe = %t, %v after %v, expected false, %v within 100 ms", hasCommit, err, duration, test.expectedErr)
 			}
-			for _, follower := range []*followerNode{{c.nodes[4], frozen, test.isLogged, ""}, {c.nodes[5], frozen, false, test.secondMembership}} {
-				follower.core = NewCore(follower.id, follower, testRetention)
-			}
-			frozen.isSilent, c.nodes[5].isSilent = !test.isLogged && !test.isApplied, test.hasDeadFollower
-			c.credit(home.findKey(), reader.findKey(), frozen.findKey())
-			c.deliverAllPackets()
-			if test.isLogged {
-				frozen.proposals = nil
-			}
-			c.runRound()
-			if test.isLinear {
-				c.runRound()
-			}
-			frozen.isSilent = true
-			intent := reader.listIntents()[0]
-			intent.IsOutsideCuts = test.isOutsideCuts
-			hasCommit, err := reader.runProbe(intent)
-			if hasCommit || !errors.Is(err, test.expectedErr) || c.now >= 100*time.Millisecond {
-				t.Errorf("probe = %t, %v after %v, expected false, %v within 100 ms", hasCommit, err, c.now, test.expectedErr)
-			}
+		})
+	}
+}
+
+// After a barrier the home must ask the failed shard, and it asks the followers only when the probe is repeated.
+func TestKnownIssueBarrierAddsAWaitToAReadBesideAFrozenParticipant(t *testing.T) {
+	_, usualDuration, _ := probeBesideFrozenParticipant(t, frozenParticipant{isOutsideCuts: true})
+	_, duration, violation := probeBesideFrozenParticipant(t, frozenParticipant{})
+	if violation == nil && duration > usualDuration {
+		violation = fmt.Errorf("the probe took %v, expected the %v that it takes without a barrier", duration, usualDuration)
+	}
+	testkit.ExpectFailure(t, violation, "^the probe took 40ms")
+}
+
+// Only the frozen leader knows whether it has applied the write, or whether a cut has the grant.
+func TestKnownIssueReadThatNeedsAFrozenParticipantIsRefused(t *testing.T) {
+	for name, test := range map[string]frozenParticipant{
+		"direct write":    {isLinear: true, isApplied: true, isOutsideCuts: true},
+		"after a barrier": {isApplied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, _, err := probeBesideFrozenParticipant(t, test)
+			testkit.ExpectFailure(t, err, "^"+regexp.QuoteMeta(kv.ErrUndecided.Error()))
 		})
 	}
 }

@@ -35,13 +35,19 @@ func parsePrefixScan(arguments [][]byte) (scan *kv.PrefixScan, err error) {
 	return scan, err
 }
 
-// findLastWrite returns the sequence number of the last unfinished write that may use a key in slot, or 0.
-func (p *pipeline) findLastWrite(slot base.Slot) uint64 {
+// findLastPendingUse returns the sequence number of the last unfinished call that may use a key in slot after a read that
+// is submitted now, or 0. That excludes only plain reads that are not deferred, which take their values at their submission.
+func (p *pipeline) findLastPendingUse(slot base.Slot) uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isInSlot := func(use keyUse) bool { return use.hasSlot && use.slot == slot }
 	for sequence := p.lastSequence; sequence > p.finishedSequence.Load(); sequence-- {
-		if call := p.findUnfinished(sequence); call != nil && call.isWrite && (call.slot == slot || slices.ContainsFunc(call.keyUses, isInSlot)) {
+		call := p.findUnfinished(sequence)
+		if call == nil || call.isPlainRead() && !call.isDeferred {
+			continue
+		}
+		// The slots of watched keys are not recorded.
+		if call.slot == slot || call.isWatched || slices.ContainsFunc(call.keyUses, isInSlot) {
 			return sequence
 		}
 	}
@@ -60,7 +66,7 @@ func handlePrefixScan(c *connection, call *call, arguments [][]byte) error {
 	if err := c.waitForScanTurn(); err != nil {
 		return err
 	}
-	c.waitForCalls(c.pipeline.findLastWrite(slot))
+	c.waitForCalls(c.pipeline.findLastPendingUse(slot))
 	call.request.Group, err = c.route(slot)
 	if err != nil {
 		call.keyUses = append(call.keyUses, keyUse{hash: untrackedKeysHash})

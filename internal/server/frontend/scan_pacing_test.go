@@ -49,6 +49,23 @@ func TestPacingDelaysAScanByAtMost50Milliseconds(t *testing.T) {
 	})
 }
 
+func TestPrefixScanOvertakesNoReadOfItsSlot(t *testing.T) {
+	for name, requests := range map[string][]string{
+		"read-only TXN": {"TXN id GET a GET {b}1"},
+		"deferred MGET": {"TXN id GET {b}1", "MGET {b}1 {b}2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+				f.store.hold()
+				client := f.connect().send(append(requests, "PREFIXSCAN {c}", "SET d 1", "PREFIXSCAN {b}", "SET e 1")...)
+				f.expectHeld(2)
+				f.store.release()
+				client.expect(make([]string, len(requests)+4)...)
+			})
+		})
+	}
+}
+
 func TestPrefixScanWaitsOnlyForWritesOfItsSlot(t *testing.T) {
 	for _, write := range []string{"SET {b}1 1", "TXN id SET a 1 SET {b}1 1"} {
 		runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {

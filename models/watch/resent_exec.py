@@ -3,8 +3,8 @@
 
 Bounds: one slot, one user, up to two WATCH commands, two broken connections, one leader change, one restore, one write or TXN of another client,
 one plain MULTI of the same user, and one request that is pipelined behind each EXEC. A node notices a broken connection at any later time, or
-never. A TCP acknowledgement does not imply that the client reads the reply. The wait for open watches is a delay of the request. The model has no
-clock, so it does not check latency or how often a plain MULTI is refused.
+never. A TCP acknowledgement does not imply that the client reads the reply. The wait for open watches is a delay of the request, during which the
+application can time out and use its connection to a former leader again. The model has no clock, so it does not check latency or how often a plain MULTI is refused.
 
 Each row of CHECKS has the violations that are expected. The rows "0.3.0", "limit" and "variant" weaken a rule or an assumption, and show that the
 search finds the resulting violation. The exit status is 1 if a result differs.
@@ -22,6 +22,7 @@ from typing import NamedTuple
 LOST, DOUBLE, FALSE = "lost update", "double execution", "false refusal"
 NO_RETRY, NO_PLAIN = "retry is refused", "unrelated MULTI is refused without an open watch"
 OWN_DIGEST, OTHER_DIGEST, OTHER_CONNECTION = "own", "other", -1
+UNWATCH, EXEC_IN_OTHER_SLOT = "UNWATCH", "an EXEC in another slot"
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,10 @@ class Rule:
     exempts_own_connection: bool = True
     fences_original: bool = True
     survives_restore: bool = True
+    # A watch of a former leader that was open at the arrival of an EXEC refuses it, also if it ends before the decision.
+    decides_on_arrival: bool = True
+    # A former leader forwards the end of a watch only for an EXEC in the slot of that watch.
+    ignores_other_slot: bool = True
 
 
 @dataclass(frozen=True)
@@ -57,6 +62,8 @@ class Scenario:
     has_pool: bool = False  # The replacement connection can be older than the WATCH.
     has_fault_between_watches: bool = False
     has_expiry: bool = False
+    requests_after_timeout: tuple[str, ...] = ()  # The application can stop waiting for its EXEC, and send one of these to a former leader.
+    has_late_exec: bool = False  # That can happen before the EXEC has arrived.
 
 
 class Connection(NamedTuple):
@@ -66,6 +73,8 @@ class Connection(NamedTuple):
     requests: tuple[str, ...] = ()
     reply: str = ""
     is_acknowledged: bool = False
+    # Unless None, the first of requests is an EXEC that has arrived, and this says whether it met a watch of a former leader.
+    has_met_inherited_watch: bool | None = None
 
 
 class Watch(NamedTuple):
@@ -124,6 +133,10 @@ def close_watches(state: State, index: int, digest: str, is_applied: bool) -> St
     return state._replace(watches=remaining, digests=state.digests | {Digest(index, digest, is_applied)})
 
 
+def is_related(rule: Rule, watch: Watch, index: int, own_keys: str, named_keys: str) -> bool:
+    return watch.connection != index and ((rule.is_by_slot and not own_keys) or (watch.key in named_keys and watch.key not in own_keys))
+
+
 def decide_exec(rule: Rule, scenario: Scenario, state: State, index: int, own_keys: str, named_keys: str, digest: str) -> tuple[str, State]:
     """Applies rule to an EXEC on connection index. The reply is empty while the EXEC waits for an intent."""
     def is_live(owner: int) -> bool:
@@ -137,8 +150,7 @@ def decide_exec(rule: Rule, scenario: Scenario, state: State, index: int, own_ke
         refused = state._replace(fences=fences)
         return ("null", close_watches(refused, index, digest, False)) if own_keys else (reply, refused)
 
-    related = [watch for watch in state.watches if watch.connection != index and not is_exempt(watch.connection)
-               and ((rule.is_by_slot and not own_keys) or (watch.key in named_keys and watch.key not in own_keys))]
+    related = [watch for watch in state.watches if is_related(rule, watch, index, own_keys, named_keys) and not is_exempt(watch.connection)]
     if own_keys:  # A watched EXEC ignores a watch whose own EXEC is under way.
         related = [watch for watch in related if "exec" not in state.connections[watch.connection].requests]
     if scenario.has_one_watch_command:
@@ -153,6 +165,8 @@ def decide_exec(rule: Rule, scenario: Scenario, state: State, index: int, own_ke
                and not ("tcp ack" in rule.delivery_proofs and is_live(stored.connection) and state.connections[stored.connection].is_acknowledged)]
     if matches:
         return refuse_exec("UNKNOWN" if any(stored.is_applied for stored in matches) else "TRYAGAIN")
+    if rule.decides_on_arrival and index >= 0 and state.connections[index].has_met_inherited_watch:
+        return refuse_exec("TRYAGAIN")
     if any(rule.intact_action == "refuse" or not watch.is_intact or watch.term != state.term for watch in related):
         return refuse_exec("TRYAGAIN")
     for watch in related:
@@ -190,6 +204,22 @@ def list_client_steps(scenario: Scenario, state: State) -> Iterator[Step]:
             yield f"c{index}: breaks, and only the client notices", broken
 
 
+def is_before_arrival(scenario: Scenario, state: State, connection: Connection) -> bool:
+    """The arrival of an EXEC is a step of its own only in a scenario with a timeout."""
+    return bool(scenario.requests_after_timeout) and "exec" in connection.requests and connection.term == state.term and connection.has_met_inherited_watch is None
+
+
+def list_timeout_steps(rule: Rule, scenario: Scenario, state: State) -> Iterator[Step]:
+    if state.phase == "wait" and scenario.requests_after_timeout:
+        if scenario.has_late_exec or not any(is_before_arrival(scenario, state, connection) for connection in state.connections):
+            yield "the application times out", state._replace(phase="timed out")
+    for owner in {watch.connection for watch in state.watches if watch.term != state.term} if state.phase == "timed out" else ():
+        for request in scenario.requests_after_timeout:
+            if "exec" not in state.connections[owner].requests and (request == UNWATCH or not rule.ignores_other_slot):
+                remaining = frozenset(watch for watch in state.watches if watch.connection != owner)
+                yield f"c{owner}: former leader gets {request}, and forwards the end of the watch", state._replace(watches=remaining)
+
+
 def can_inject_fault(scenario: Scenario, state: State) -> bool:
     return state.phase in ("send", "wait") or (state.phase == "watch" and state.watch_count > 0 and scenario.has_fault_between_watches)
 
@@ -203,12 +233,17 @@ def list_exec_steps(rule: Rule, scenario: Scenario, state: State, index: int) ->
         if connection.watched_keys and rule.is_by_slot:
             yield f"c{index}: former leader answers null, and forwards that", close_watches(answered, index, OWN_DIGEST, False)
         return
+    if is_before_arrival(scenario, state, connection):
+        has_met = any(watch.term != state.term and is_related(rule, watch, index, connection.watched_keys, scenario.named_keys) for watch in state.watches)
+        yield f"c{index}: EXEC arrives", update_connection(state, index, has_met_inherited_watch=has_met)
+        return
     reply, state = decide_exec(rule, scenario, state, index, connection.watched_keys, scenario.named_keys, OWN_DIGEST)
     if reply == "OK":
         violation = LOST if state.is_read_stale else DOUBLE if state.execution_count else ""
         state = break_watches(state, scenario.written_keys)._replace(execution_count=state.execution_count + 1, violation=violation)
     if reply:
-        yield f"c{index}: node answers {reply}", update_connection(state, index, requests=connection.requests[1:], reply=reply, watched_keys="")
+        yield f"c{index}: node answers {reply}", update_connection(
+            state, index, requests=connection.requests[1:], reply=reply, watched_keys="", has_met_inherited_watch=None)
 
 
 def list_node_steps(rule: Rule, scenario: Scenario, state: State) -> Iterator[Step]:
@@ -305,7 +340,8 @@ def search_states(rule: Rule, scenario: Scenario) -> tuple[int, dict[str, list[s
                     step = parents[step[1]]
                 histories[violation] = history
             continue
-        for label, successor in (*list_client_steps(scenario, state), *list_node_steps(rule, scenario, state), *list_environment_steps(rule, scenario, state)):
+        for label, successor in (*list_client_steps(scenario, state), *list_timeout_steps(rule, scenario, state),
+                                 *list_node_steps(rule, scenario, state), *list_environment_steps(rule, scenario, state)):
             successor = normalize_state(rule, scenario, successor)
             if successor not in parents:
                 parents[successor] = (label, state)
@@ -319,6 +355,8 @@ RELEASE_0_3_0 = Rule(is_by_slot=False, intact_action="run", delivery_proofs=("ne
 ONE_BREAK = Scenario(break_count=1)
 CONNECTION_FAULTS = Scenario(break_count=2, plain_multi_count=1, has_txn=True, is_pipelined=True, has_proxy=True, sees_break_first=True, has_pool=True)
 ALL_FAULTS = replace(CONNECTION_FAULTS, leader_change_count=1, restore_count=1)
+TIMEOUT = replace(CONNECTION_FAULTS, leader_change_count=1, requests_after_timeout=(UNWATCH, EXEC_IN_OTHER_SLOT))
+LATE_EXEC = replace(TIMEOUT, requests_after_timeout=(EXEC_IN_OTHER_SLOT,), has_late_exec=True)
 
 CHECKS: list[tuple[str, Rule, Scenario, set[str]]] = [
     ("0.3.0: one break, one leader change (control)", RELEASE_0_3_0, replace(ONE_BREAK, leader_change_count=1), set()),
@@ -337,6 +375,9 @@ CHECKS: list[tuple[str, Rule, Scenario, set[str]]] = [
     ("version 5: two WATCHes, one key named", VERSION_5, replace(ALL_FAULTS, watched_keys="ba"), set()),
     ("version 5: fault between two WATCHes, both keys named", VERSION_5,
      replace(ALL_FAULTS, watched_keys="ba", named_keys="ab", written_keys="ab", has_fault_between_watches=True), set()),
+    ("version 5: timeout, EXEC has arrived", VERSION_5, TIMEOUT, set()),
+    ("version 5: timeout, EXEC arrives after the next transaction", VERSION_5, LATE_EXEC, set()),
+    ("limit: timeout, EXEC arrives after UNWATCH", VERSION_5, replace(LATE_EXEC, requests_after_timeout=(UNWATCH,)), {LOST, DOUBLE}),
     ("limit: fault between two WATCHes, first key not named", VERSION_5, replace(ONE_BREAK, watched_keys="ba", has_fault_between_watches=True), {LOST}),
     ("limit: resend after the retention", VERSION_5, replace(ONE_BREAK, has_expiry=True), {LOST, DOUBLE}),
     ("variant: by key", Rule(is_by_slot=False), replace(CONNECTION_FAULTS, named_keys="z", written_keys="z"), {LOST, DOUBLE, FALSE}),
@@ -345,6 +386,8 @@ CHECKS: list[tuple[str, Rule, Scenario, set[str]]] = [
     ("variant: TCP acknowledgement is proof", Rule(delivery_proofs=("tcp ack",)), CONNECTION_FAULTS, {LOST, DOUBLE, FALSE}),
     ("variant: request after the acknowledgement is proof", Rule(delivery_proofs=("request after tcp ack",)), CONNECTION_FAULTS, {LOST, DOUBLE, FALSE}),
     ("variant: the same without a proxy", Rule(delivery_proofs=("request after tcp ack",)), replace(CONNECTION_FAULTS, has_proxy=False), set()),
+    ("variant: timeout, EXEC waits for a watch of a former leader", Rule(decides_on_arrival=False), TIMEOUT, {LOST, DOUBLE}),
+    ("variant: timeout, any EXEC ends a watch of a former leader", Rule(ignores_other_slot=False), LATE_EXEC, {LOST, DOUBLE}),
     ("variant: no fence", Rule(fences_original=False), CONNECTION_FAULTS, {FALSE}),
     ("variant: nothing survives a restore", Rule(survives_restore=False), Scenario(restore_count=1), {LOST}),
     ("variant: EXEC consumes intact watches", Rule(intact_action="run and consume"), CONNECTION_FAULTS, {LOST, DOUBLE, FALSE}),

@@ -99,7 +99,7 @@ func (s *shard) listOtherWatches(request *Request, term uint64) []*watch {
 // BeginExec marks the arrival of request, which has a Sender. Unless wait is nil, Submit would probably refuse request
 // for a watch in progress. Call wait first then. It blocks for up to otherWatchTimeout after BeginExec.
 func (s *Service) BeginExec(request *Request) (wait func(context.Context)) {
-	request.cutoff = watchCutoff{}
+	request.cutoff, request.hasMetInheritedWatch = watchCutoff{}, false
 	local, term, err := s.getServingShard(request.Group)
 	if err != nil {
 		return nil
@@ -112,7 +112,9 @@ func (s *Service) BeginExec(request *Request) (wait func(context.Context)) {
 	}
 	others, isWatched := local.listOtherWatches(request, term), len(request.Watches) > 0
 	request.cutoff = watchCutoff{term, findLastSequence(others, term)}
-	if len(others) == 0 || slices.ContainsFunc(others, func(other *watch) bool { return !other.lifetime.getState().mayEndSoon(other.term != term) }) {
+	// The client of such a watch still uses its connection to the former leader, so the end of the watch does not prove that request is another client's.
+	request.hasMetInheritedWatch = slices.ContainsFunc(others, func(other *watch) bool { return other.term != term })
+	if len(others) == 0 || request.hasMetInheritedWatch || slices.ContainsFunc(others, func(other *watch) bool { return !other.lifetime.getState().mayEndSoon() }) {
 		return nil
 	}
 	deadline := time.Now().Add(otherWatchTimeout)
@@ -121,7 +123,7 @@ func (s *Service) BeginExec(request *Request) (wait func(context.Context)) {
 		defer cancel()
 		for _, other := range others {
 			other.lifetime.waitWhile(ctx, func(state lifetimeState) bool {
-				return state.refusesExec(other.term != term, isWatched) && !state.isDisconnected
+				return state.refusesExec(false, isWatched) && !state.isDisconnected
 			})
 		}
 	}
@@ -153,7 +155,7 @@ func (s *Service) prepareResendCheck(request *Request) (*resendCheck, error) {
 	}
 	// A watch only moves from open to finished or to a digest, so this order of reads misses none.
 	others, isWatched := local.listOtherWatches(request, term), len(request.Watches) > 0
-	hasOpenWatch := hasReplacedWatch || len(others) > 0
+	hasOpenWatch := hasReplacedWatch || request.hasMetInheritedWatch || len(others) > 0
 	if !isWatched && !hasOpenWatch && local.watches.isEmpty() && local.execDigests.isEmpty() {
 		return nil, nil
 	}

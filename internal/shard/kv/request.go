@@ -46,6 +46,8 @@ type Request struct {
 	replyCount   int         // without the replies of padForTrial
 	proposal     multiraft.Proposal
 	confirmation multiraft.Confirmation
+	// hasMetInheritedWatch is set by BeginExec if the EXEC may have lost a watch of a former leader.
+	hasMetInheritedWatch bool
 }
 
 // submission collects the proposals and confirmations of one Submit call.

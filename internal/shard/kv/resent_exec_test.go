@@ -227,6 +227,48 @@ func TestExecRunsAtMostOnce(t *testing.T) {
 	})
 }
 
+// A client that follows a redirect keeps its connection to the former leader, and uses it again after a timeout.
+func TestLaterRequestOnFormerLeaderDoesNotAdmitExecThatLostItsWatch(t *testing.T) {
+	endDuringWait := func(h *testHost, watches []Watch) {
+		h.term.Add(1)
+		h.expect("OK", changeA)
+		time.AfterFunc(otherWatchTimeout/4, func() { h.Unwatch(watches) })
+		h.expectExec(ErrUnfinishedWatch, "app", nil, writeA)
+		time.Sleep(otherWatchTimeout)
+		h.expect("changed", newGet(keyA))
+		h.expectExec(nil, "app", nil, writeA)
+	}
+	runWithWatch(t, true, map[string]func(*testHost, []Watch){"UNWATCH in cluster version 4": endDuringWait})
+	runWithWatch(t, false, map[string]func(*testHost, []Watch){
+		"UNWATCH": endDuringWait,
+		"UNWATCH while the EXEC is deferred": func(h *testHost, watches []Watch) {
+			h.term.Add(1)
+			deferred := h.newExec("app", nil, writeA)
+			deferred.Done = multiraft.CompleterFunc(func() {})
+			h.BeginExec(deferred)
+			h.Unwatch(watches)
+			h.expectWatchCount(0)
+			h.Submit(deferred)
+			synctest.Wait()
+			if !errors.Is(deferred.Err, ErrUnfinishedWatch) {
+				h.t.Errorf("error of EXEC = %v, expected %v", deferred.Err, ErrUnfinishedWatch)
+			}
+		},
+		"EXECs in another slot": func(h *testHost, watches []Watch) {
+			intact := h.watchAs("app", keyB)
+			h.EndExec(h.newExec("app", intact, newSet(keyInOtherSlot, "1", 0, 0)))
+			h.expectWatchCount(1)
+			h.term.Add(1)
+			h.EndExec(h.newExec("app", watches, newSet(keyInOtherSlot, "1", 0, 0)))
+			h.EndExec(h.newExec("app", watches, newGet(keyInOtherSlot)))
+			h.expectWatchCount(1)
+			h.expectExec(ErrUnfinishedWatch, "app", nil, writeA)
+			time.Sleep(watchRetention + 3*watchSweepInterval)
+			h.expectWatchCount(0)
+		},
+	})
+}
+
 func TestWatchRefusesUntilTheEndOfItsRetention(t *testing.T) {
 	expectRetention := func(h *testHost, watchCount int) {
 		h.expect("OK", changeA)

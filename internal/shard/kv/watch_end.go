@@ -55,7 +55,7 @@ func (s *Service) releaseWatch(group base.GroupID, sequence uint64) {
 func (s *Service) EndExec(request *Request) {
 	remaining := slices.DeleteFunc(slices.Clone(request.Watches), func(own Watch) bool {
 		local := s.getShard(own.group)
-		return local != nil && local.watches.find(own.sequence) == nil || s.isWatchReplaced(own)
+		return local != nil && local.watches.find(own.sequence) == nil || s.isWatchReplaced(own) || s.mayHaveExecElsewhere(own, request)
 	})
 	if len(remaining) == 0 || !hasWrite(request.Operations) {
 		s.Unwatch(remaining)
@@ -65,6 +65,16 @@ func (s *Service) EndExec(request *Request) {
 	for _, own := range remaining {
 		s.deliverWatchEnd(WatchEnd{Group: own.group, Sequence: own.sequence, FailedExec: identity}, time.Now(), minWatchEndDelay)
 	}
+}
+
+// mayHaveExecElsewhere reports whether request may be a later transaction than that of own, whose EXEC has followed a
+// redirect to the new leader and may still be under way. That leader then keeps the watch for its retention.
+func (s *Service) mayHaveExecElsewhere(own Watch, request *Request) bool {
+	if !own.hasOwner || len(request.Operations) == 0 || request.findSlot() == base.ComputeSlot(own.keys[0]) {
+		return false
+	}
+	_, term, err := s.getServingShard(own.group)
+	return err != nil || term != own.term
 }
 
 // deliverWatchEnd logs end through this node or the current leader, without waiting. After a failure it tries

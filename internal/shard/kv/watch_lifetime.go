@@ -36,9 +36,9 @@ func (s lifetimeState) refusesExec(isInherited, isExecWatched bool) bool {
 	return !s.isEnded && (!isExecWatched || !s.hasExec) && s.getAge(isInherited) < watchRetention
 }
 
-// mayEndSoon reports whether an EXEC should wait for the watch. A former leader can still forward its end.
-func (s lifetimeState) mayEndSoon(isInherited bool) bool {
-	return !s.isDisconnected && (s.hasExec || s.getAge(isInherited) < maxAwaitedWatchAge)
+// mayEndSoon reports whether an EXEC should wait for the watch, which is of the current leader.
+func (s lifetimeState) mayEndSoon() bool {
+	return !s.isDisconnected && (s.hasExec || s.getAge(false) < maxAwaitedWatchAge)
 }
 
 // getAge is 0 for a watch of a former leader until sweepWatches has recorded its loss.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
@@ -116,6 +117,9 @@ func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Clie
 	}
 	if to.Precedes(from) {
 		command.PrintErrln("stillpoint: warning: --from was cut after --to, so this applies their changes instead of undoing them")
+	}
+	if !options.ClusterVersion.Supports(base.FeatureTransactionStatus) {
+		command.PrintErrln("stillpoint: warning: until `stillpoint upgrade finalize`, earlier runs are not remembered, so a reverted key that has its value of --to again is reverted again")
 	}
 	result, err := f.runPass(command, client, options, revert.CheckKeys, "checked")
 	if err != nil {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -31,6 +32,10 @@ type revertFixture struct {
 	client *redis.ClusterClient
 	// raceCount is the number of writes of revertKeys before which it calls race, or 0 for one.
 	raceCount int64
+	// shardCount, unless 0, is the number of shards that revertKeys assumes.
+	shardCount int
+	// editTransaction, unless nil, can modify each TXN before revertKeys sends it.
+	editTransaction func(request []byte)
 }
 
 func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture {
@@ -56,12 +61,15 @@ func (f *revertFixture) revertKeys(race func()) *revert.Result {
 	var writeCount atomic.Int64
 	reverter := batchclient.New(redis.ClusterOptions{Addrs: f.ListClientAddresses(), Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
 		connection, err := net.Dial(network, address)
-		return interceptedConnection{connection, func([]byte) {
+		return interceptedConnection{connection, func(request []byte) {
+			if f.editTransaction != nil {
+				f.editTransaction(request)
+			}
 			if writeCount.Add(1) <= max(f.raceCount, 1) {
 				race()
 			}
 		}}, err
-	}}, 1, "revert")
+	}}, max(f.shardCount, 1), "revert")
 	defer reverter.Close()
 	result, err := revert.RevertKeys(clustertest.NewContext(f.t), reverter, f.Options)
 	f.Must(err)
@@ -147,6 +155,71 @@ func TestRepeatedRevertRemembersAKeyThatNeededSeveralTries(t *testing.T) {
 	if result := f.revertKeys(func() {}); result.EarlierKeyCount != 1 || f.client.Get(t.Context(), "key:0").Val() != "deposit" {
 		t.Errorf("result = %+v, expected key:0 to keep its deposit", result)
 	}
+}
+
+// expectWriteToStay writes the value of To to a reverted key, and runs revert again.
+func (f *revertFixture) expectWriteToStay(key string) {
+	f.t.Helper()
+	f.Must(f.client.Set(f.t.Context(), key, "bad", 0).Err())
+	if result := f.revertKeys(func() {}); result.EarlierKeyCount != 1 || f.client.Get(f.t.Context(), key).Val() != "bad" {
+		f.t.Errorf("result = %+v, expected %s to keep the write that followed its revert", result, key)
+	}
+}
+
+func TestRevertRemembersARunWithAnotherSelectionAndShardCount(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Selection.Prefixes, f.shardCount = [][]byte{[]byte("key:1")}, 6
+	f.revertKeys(func() {})
+	f.Selection.Prefixes, f.shardCount = nil, 0
+	f.expectWriteToStay("key:12")
+}
+
+func TestRevertKeepsWritesThatFollowAnOverlappingRun(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	fast := *f
+	f.KeysPerSecond = 10
+	f.revertKeys(func() {
+		fast.revertKeys(func() {})
+		for index := range 20 {
+			f.client.Set(t.Context(), fmt.Sprint("key:", index), "bad", 0)
+		}
+	})
+	for index := range 20 {
+		if value := f.client.Get(t.Context(), fmt.Sprint("key:", index)).Val(); value != "bad" {
+			t.Errorf("key:%d = %q, expected the write that followed the other run", index, value)
+		}
+	}
+}
+
+func TestRevertRemembersALaterRunAfterTheIDOfTheFirstHasExpired(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Selection.Prefixes = [][]byte{[]byte("key:4")}
+	// No id of try 0 is ever used, which is the state after its expiry.
+	f.editTransaction = func(request []byte) { copy(request, bytes.Replace(request, []byte(":0\r\n"), []byte(":1\r\n"), 1)) }
+	f.revertKeys(func() {})
+	f.editTransaction = nil
+	f.expectWriteToStay("key:4")
+}
+
+func TestRevertKeepsTheConflictsOfARunInProgress(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "conflicts")
+	first, err := revert.OpenConflictsFile(path)
+	mustSucceed(t, err)
+	const partialLine = `{"key":"a","live":{"value":"`
+	_, err = first.WriteString(partialLine)
+	mustSucceed(t, err)
+	reopenFile := func(expected string) {
+		t.Helper()
+		second, err := revert.OpenConflictsFile(path)
+		mustSucceed(t, err)
+		mustSucceed(t, second.Close())
+		if data, err := os.ReadFile(path); string(data) != expected {
+			t.Errorf("conflicts = %q with error %v, expected %q", data, err, expected)
+		}
+	}
+	reopenFile(partialLine)
+	mustSucceed(t, first.Close())
+	reopenFile("")
 }
 
 func TestRevertOverwritesValuesThatExceedOneRequest(t *testing.T) {

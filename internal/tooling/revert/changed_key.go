@@ -32,6 +32,8 @@ type changedKey struct {
 	isFinished    bool
 	// wasReverted is set if an earlier run with the same cuts has reverted the key.
 	wasReverted bool
+	// tryNumber is that of the key's first unused transaction id.
+	tryNumber int
 	// refusalCount counts the transactions with this key in which a guard has failed.
 	refusalCount int
 }

@@ -53,7 +53,7 @@ func (t timeRange) matchesExpiry(value *record.Value, ttlMillis int64) bool {
 }
 
 // classifyKeys reads keys from the cluster, and sets their states.
-func classifyKeys(ctx context.Context, client *batchclient.Client, clock clusterClock, keys []*changedKey, overwrites bool) error {
+func (p *pass) classifyKeys(ctx context.Context, keys []*changedKey) error {
 	requests := make([]*batchclient.Request, 0, 2*len(keys))
 	for _, key := range keys {
 		for _, commandName := range []string{"get", "pttl"} {
@@ -61,10 +61,14 @@ func classifyKeys(ctx context.Context, client *batchclient.Client, clock cluster
 		}
 	}
 	startTime := time.Now()
-	if err := client.SendRequests(ctx, requests); err != nil {
+	if err := p.client.SendRequests(ctx, requests); err != nil {
 		return err
 	}
-	readTimes, nowMillis := clock.estimateTimeSince(startTime), clock.estimateMillis()
+	readTimes, nowMillis := p.clock.estimateTimeSince(startTime), p.clock.estimateMillis()
+	// The ids are read after the values, so that they show every revert that preceded a value.
+	if err := p.readTries(ctx, keys); err != nil {
+		return err
+	}
 	for index, key := range keys {
 		key.live = nil
 		ttlMillis, _ := requests[2*index+1].Reply.(int64)
@@ -86,7 +90,7 @@ func classifyKeys(ctx context.Context, client *batchclient.Client, clock cluster
 		switch {
 		case hasState(key.from) && (key.live == nil || !isBad || key.wasReverted):
 			key.state = stateGood
-		case key.wasReverted && overwrites:
+		case key.wasReverted && p.Overwrites:
 			key.state = stateConflict // Even the state of Options.To is a client's write, which the conflicts file must have.
 		case key.wasReverted:
 			key.state = stateRevertedEarlier

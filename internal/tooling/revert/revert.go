@@ -20,11 +20,11 @@ import (
 )
 
 const (
-	// maxBatchKeyCount keeps a TXN from delaying the writes behind it in its shard.
+	// maxBatchKeyCount keeps a batch from delaying the writes behind it in its shard.
 	maxBatchKeyCount = 100
 	// maxBatchCount is the number of batches that are read or written at once.
 	maxBatchCount = 16
-	// checkSpeedup is how many reads cost the cluster as much as one read and one write.
+	// checkSpeedup is how many checks of a key cost the cluster as much as one check and one write.
 	checkSpeedup = 4
 	// After maxRefusalCount failed guards, a conflict stays although Options.Overwrites is set.
 	maxRefusalCount = 20
@@ -106,7 +106,6 @@ func (p *pass) run(ctx context.Context) (result *Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var batches sync.WaitGroup
-	// The batches must be the same in every run, on any machine.
 	err = contents.ScanChanges(ctx, p.From, p.To, contents.ChangeOptions{ScanOptions: p.Selection, MaxPartCount: 1}, func(changes iter.Seq[*contents.Change]) error {
 		for keys := range p.divideChanges(changes) {
 			if err := p.batchPermits.Acquire(ctx, 1); err != nil {
@@ -114,7 +113,7 @@ func (p *pass) run(ctx context.Context) (result *Result, err error) {
 			}
 			batches.Go(func() {
 				defer p.batchPermits.Release(1)
-				if err := p.revertBatch(ctx, &batch{keyRange: keys}); err != nil {
+				if err := p.revertBatch(ctx, keys); err != nil {
 					cancel(err)
 				}
 			})
@@ -134,7 +133,7 @@ func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*cha
 		var keys []*changedKey
 		byteCount := 0
 		for change := range changes {
-			isFull := len(keys) == maxBatchKeyCount || byteCount >= batchclient.MaxTransactionBytes
+			isFull := len(keys) == p.limiter.Burst() || byteCount >= batchclient.MaxTransactionBytes
 			if isFull || len(keys) > 0 && p.client.FindShard(change.Name) != p.client.FindShard(keys[0].name) {
 				if !yield(keys) {
 					return
@@ -149,46 +148,29 @@ func (p *pass) divideChanges(changes iter.Seq[*contents.Change]) iter.Seq[[]*cha
 	}
 }
 
-func (p *pass) revertBatch(ctx context.Context, whole *batch) error {
-	if err := p.findEarlierReverts(ctx, whole); err != nil {
-		return err
-	}
-	for _, part := range whole.divideRange(func(keys keyRange) bool { return len(keys) > p.limiter.Burst() }) {
-		if err := p.revertPart(ctx, whole, part); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// revertPart writes part in one TXN. If a client has changed a key meanwhile, it reads them again and writes each on its own.
-func (p *pass) revertPart(ctx context.Context, whole *batch, part keyRange) error {
-	for isRetry := false; ; isRetry = true {
-		keys := slices.DeleteFunc(slices.Clone(part), func(key *changedKey) bool { return key.isFinished })
-		if len(keys) == 0 {
-			return nil
-		}
+// revertBatch reads and writes keys, and repeats that for those that a client has changed meanwhile.
+func (p *pass) revertBatch(ctx context.Context, keys []*changedKey) error {
+	isFinished := func(key *changedKey) bool { return key.isFinished }
+	for ; len(keys) > 0; keys = slices.DeleteFunc(keys, isFinished) {
 		if err := p.limiter.WaitN(ctx, len(keys)); err != nil {
 			return err
 		}
-		if err := classifyKeys(ctx, p.client, p.clock, keys, p.Overwrites); err != nil {
+		if err := p.classifyKeys(ctx, keys); err != nil {
 			return err
 		}
 		if err := p.writeConflicts(keys); err != nil {
 			return fmt.Errorf("write the conflicts: %w", err)
 		}
-		var finished []*changedKey
 		for _, key := range keys {
-			if key.isFinished = p.isDryRun || !p.needsWrite(key); key.isFinished {
-				finished = append(finished, key)
-			}
+			key.isFinished = p.isDryRun || !p.needsWrite(key)
 		}
-		written, err := p.writeKeys(ctx, whole, part, isRetry)
-		p.countKeys(append(finished, written...))
+		err := p.writeKeys(ctx, slices.DeleteFunc(slices.Clone(keys), isFinished))
+		p.countKeys(keys)
 		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 func (p *pass) needsWrite(key *changedKey) bool {
@@ -213,10 +195,12 @@ func (p *pass) writeConflicts(keys []*changedKey) error {
 	return durable.Sync(p.Conflicts)
 }
 
+// countKeys adds the finished ones of keys to the result.
 func (p *pass) countKeys(keys []*changedKey) {
 	var result Result
 	for _, key := range keys {
 		switch {
+		case !key.isFinished:
 		case key.state == stateGood:
 			result.UnchangedKeyCount++
 		case key.state == stateRevertedEarlier:

@@ -75,7 +75,33 @@ func (s Selector) findNextCutInGap(ctx context.Context, previous Manifest, limit
 			next = RunEnd{ID: snapshot.ID, CutTime: snapshot.CutTime}
 		}
 	}
-	return next, nil
+	return next, search.repository.checkNoCutsElsewhere(ctx, previous, next, successorIDs)
+}
+
+// checkNoCutsElsewhere returns ErrTimeInGap if the cluster has written to another repository between its consecutive cuts previous
+// and next in this one. successorIDs has the series of this repository that follow previous.
+func (r *Repository) checkNoCutsElsewhere(ctx context.Context, previous Manifest, next RunEnd, successorIDs []string) error {
+	for _, series := range successorIDs {
+		start, err := r.readSeriesStart(ctx, series)
+		if err != nil && !isUnusable(err) {
+			return err
+		}
+		isBetween := start.Time.After(previous.CutTime) && (start.Time.Before(next.CutTime) || getClusterID(next.ID) == series)
+		if !isBetween || len(start.Predecessors) == 0 {
+			continue
+		}
+		left := start.Predecessors[0]
+		if left.LastCut == "" || left.Series == previous.GetSeries() {
+			continue
+		}
+		if headNumber, err := r.findHeadNumber(ctx, left.Series); err != nil {
+			return err
+		} else if headNumber == 0 {
+			return fmt.Errorf("%w: the last cut before it in this repository is %s, cut at %s, but until %s the cluster then wrote series %.100s to the repository %.200q; give that repository, or an id",
+				ErrTimeInGap, previous.ID, previous.CutTime.Format(time.RFC3339), start.Time.Format(time.RFC3339), left.Series, left.Repository)
+		}
+	}
+	return nil
 }
 
 // hasPointsAround reports whether instant lies between two recovery points of s without a gap between them.

@@ -74,3 +74,19 @@ func TestTimeOutsideRecoveryPointsIsRefusedIfTheNextCutIsNearer(t *testing.T) {
 	c.expectRefusal(formatSelector(59), ErrTimeInGap, first.ID, second.ID)
 	c.expectRefusal(formatSelector(81), ErrTimeInGap, second.ID, point.ID)
 }
+
+func TestTimeIsRefusedWhileTheClusterWroteToAnotherRepository(t *testing.T) {
+	c, _ := newMapCluster(t)
+	startTime := c.now.Add(time.Hour)
+	formatSelector := func(minutes time.Duration) string { return formatTimeSelector(startTime.Add(minutes * time.Minute)) }
+	first := c.publishCutAt(KindScheduled, startTime, func(*Cut) {})
+	c.publishCutAt(KindScheduled, startTime.Add(10*time.Minute), func(*Cut) {})
+	absentID, returned := NewForkID(c.id, 1), newModelCluster(t, c.target, NewForkID(c.id, 2), 2)
+	left := Predecessor{Series: absentID, Repository: "/standby", LastCut: FormatID(absentID, 9)}
+	if err := c.target.WriteSeriesStart(t.Context(), SeriesStart{Series: returned.id, Time: startTime.Add(time.Hour), Predecessors: []Predecessor{left}}); err != nil {
+		t.Fatal(err)
+	}
+	returned.publishCutAt(KindScheduled, startTime.Add(time.Hour), func(*Cut) {})
+	c.expectResolved(formatSelector(1), first)
+	c.expectRefusal(formatSelector(20), ErrTimeInGap, left.Repository)
+}

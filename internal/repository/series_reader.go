@@ -216,7 +216,15 @@ func (s *SeriesReader) skipToHead(ctx context.Context, head Statement) error {
 // followsDirectly reports whether the repository proves that no cut lies between the position and next.
 func (s *SeriesReader) followsDirectly(ctx context.Context, next Manifest) (bool, error) {
 	buildsOnPosition := len(next.Tables) > 1 && next.Tables[len(next.Tables)-2].ID == s.position.ID
-	hasNextNumber := s.position.GetSeries() == s.Series && getAttemptNumber(next.ID) == getAttemptNumber(s.position.ID)+1
+	hasNextNumber := getAttemptNumber(next.ID) == getAttemptNumber(s.position.ID)+1
+	if hasNextNumber && s.position.GetSeries() != s.Series {
+		// The numbers of a series continue those of the last cut that its writer knew of.
+		start, err := s.repository.readSeriesStart(ctx, s.Series)
+		if err != nil && !isUnusable(err) {
+			return false, err
+		}
+		hasNextNumber = err == nil && slices.ContainsFunc(start.Predecessors, func(left Predecessor) bool { return left.LastCut == s.position.ID })
+	}
 	if buildsOnPosition || hasNextNumber {
 		return true, nil
 	}

@@ -52,6 +52,13 @@ func (r *Repository) WriteSeriesStart(ctx context.Context, start SeriesStart) er
 	return ignoreError(r.writeDocument(ctx, seriesStartKind, start.Series, start), driver.ErrExists)
 }
 
+func (r *Repository) readSeriesStart(ctx context.Context, series string) (SeriesStart, error) {
+	return confirmNotFound(ctx, r.objectStore, func() (start SeriesStart, err error) {
+		_, err = r.readEnvelope(ctx, seriesStartKind, series, SeriesStart{Series: series}.getObjectName(), &start)
+		return start, err
+	})
+}
+
 // FindHeadNumber returns the number of the newest statement of series, or 0.
 func (r *Repository) FindHeadNumber(ctx context.Context, series string) (uint64, error) {
 	return r.findHeadNumber(ctx, series)
@@ -105,10 +112,7 @@ func (x *SeriesIndex) updateSummary(ctx context.Context, summary *SeriesSummary)
 	if !summary.IsHeadDamaged && (err != nil || summary.Head.Number == 0) || !summary.Time.IsZero() {
 		return ignoreUnusable(err)
 	}
-	start, err := confirmNotFound(ctx, r.objectStore, func() (start SeriesStart, err error) {
-		_, err = r.readEnvelope(ctx, seriesStartKind, summary.Series, summary.getObjectName(), &start)
-		return start, err
-	})
+	start, err := r.readSeriesStart(ctx, summary.Series)
 	if err == nil {
 		summary.SeriesStart = start
 	}

@@ -47,8 +47,8 @@ func TestFeedFollowsARollbackAndAsksAfterALostSite(t *testing.T) {
 		t.Errorf("the feed ended with %q, expected a failure that names --source-cluster and series %s", stderr, series)
 	}
 	consumer.applyLines(consumer.mustRunFeed("--from", consumer.position, "--source-cluster", series), lastID, true)
-	if len(consumer.values) != 3 || consumer.restoreCount != 1 {
-		t.Errorf("values = %v after %d restores, expected first, second and third after 1", consumer.values, consumer.restoreCount)
+	if len(consumer.values) != 3 || consumer.restoreCount != 2 {
+		t.Errorf("values = %v after %d restores, expected first, second and third after the rollback and the restore", consumer.values, consumer.restoreCount)
 	}
 }
 

@@ -64,6 +64,8 @@ type ChangeOptions struct {
 	// WasListed, unless nil, clears IsNewCommit where it returns true. It is called concurrently, and only for a commit that
 	// a restore or a rollback may have brought back.
 	WasListed func(context.Context, *Change) (bool, error)
+	// FollowsRollback makes WriteFeedLines report a restore, because the cut after may lack writes that the cut before has.
+	FollowsRollback bool
 	// MaxPartCount limits the ranges into which one shard is divided. 0 means runtime.GOMAXPROCS.
 	MaxPartCount int
 }

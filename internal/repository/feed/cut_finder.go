@@ -21,6 +21,8 @@ type cutFinder struct {
 	current       *series
 	reader        *repository.SeriesReader
 	minGeneration base.Generation
+	// hasPassedRollback is set on entering a series whose writer may have lacked the data of position. Run clears it.
+	hasPassedRollback bool
 	// chosenIDs has the series that the user has chosen and the feed has not reached, and chosen the next step to the first of them.
 	chosenIDs []string
 	chosen    *transition
@@ -73,11 +75,19 @@ func (c *cutFinder) warnOnce(format string, arguments ...any) {
 	}
 }
 
+// continuesPosition reports whether the record of step.next shows that its writer had all that the feed has listed of the current series.
+func (c *cutFinder) continuesPosition(step transition) bool {
+	origin := step.origin
+	knowsPosition := c.position.GetSeries() != origin.Series || origin.LastCut != "" && !(repository.Manifest{ID: origin.LastCut}).Precedes(c.position)
+	return origin.Series == c.current.Series && (knowsPosition || repository.IsSameScope(step.next.Scope, origin.Scope))
+}
+
 func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 	if c.current != nil {
 		if c.current.lacksCut(step.origin.LastCut) {
 			return newMissingSeriesError(step.next, &step.origin)
 		}
+		c.hasPassedRollback = c.hasPassedRollback || !c.continuesPosition(step)
 		c.isLeft[c.current.Series] = c.chosen == nil
 		c.warnOnce("the feed leaves series %s, and continues in series %s", c.current.Series, step.next.Series)
 	}

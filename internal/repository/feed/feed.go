@@ -82,6 +82,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		}
 		if err == nil {
 			options.Changes.WasListed = cuts.newEarlierCuts(ctx, before.Manifest).hasCommit
+			options.Changes.FollowsRollback, cuts.hasPassedRollback = cuts.hasPassedRollback, false
 			err = contents.WriteFeedLines(ctx, before, after, options.Changes, output)
 		}
 		if err != nil {

@@ -199,3 +199,35 @@ func TestFeedStopsAtRemovedCutsOfANewSeries(t *testing.T) {
 		r.expectValues(Options{From: from}, "", repository.ErrPositionExpired)
 	})
 }
+
+func TestFeedEntersASeriesWhoseFirstStatementsHaveExpired(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		from, origin := r.publishValue(r.startRecordedSeries(clusterID, 0), "a"), r.describeSeries(clusterID, 0)
+		origin.LastCut = from.ID
+		next := r.startRecordedSeries(secondID, 0, origin)
+		next.Kind, next.HasNoRecoveryPoints = repository.KindManual, true
+		next.PublishChange(repository.Change{Time: time.Now(), Events: []repository.Event{
+			{Kind: repository.EventPolicy, Policy: []byte(`{"recovery_interval":"1m"}`)}, {Kind: repository.EventPolicy, Policy: []byte(`{"recovery_interval":"0s"}`)},
+		}})
+		next.SkipAttempt()
+		to := r.publishValue(next, "b")
+		next.PublishChange(repository.Change{Time: time.Now(), OldestNumber: to.SequenceNumber})
+		r.expectValues(Options{From: from, To: &to}, "b", nil)
+	})
+}
+
+func TestFeedReportsARollbackThatUndoesAListedCut(t *testing.T) {
+	for knownIndex, expected := range []string{"b!cd", "bcd"} {
+		runWithRepository(t, func(r testRepository) {
+			first, origin := r.startRecordedSeries(clusterID, 0), r.describeSeries(clusterID, 0)
+			cuts := []repository.Manifest{r.publishValue(first, "a"), r.publishValue(first, "b")}
+			r.startCoordinator(0)()
+			origin.LastCut = cuts[knownIndex].ID
+			second := r.startRecordedSeries(secondID, 1, origin)
+			r.publishValue(second, "c")
+			r.publishValue(second, "d")
+			r.expectValues(Options{From: cuts[0]}, expected, nil)
+			r.expectValues(Options{From: cuts[1]}, expected[1:], nil)
+		})
+	}
+}

@@ -40,9 +40,9 @@ func TestFeedFollowsRollbacksAfterAHoldOnTheFirstSeries(t *testing.T) {
 		retired, err := repository.OpenRetiredCluster(r.t.Context(), r.source, clusterID, "operator")
 		r.must(err)
 		r.must(retired.AddHold(r.t.Context(), from.ID, "audit"))
-		r.expectValues(Options{From: from}, "bc", nil)
-		r.expectValues(Options{From: from, To: &to}, "bc", nil)
-		r.expectValues(Options{From: from, Series: thirdID}, "bc", nil)
+		r.expectValues(Options{From: from}, "!b!c", nil)
+		r.expectValues(Options{From: from, To: &to}, "!b!c", nil)
+		r.expectValues(Options{From: from, Series: thirdID}, "!b!c", nil)
 	})
 }
 
@@ -59,7 +59,7 @@ func TestFeedAsksAboutACopyOnceItsOwnClusterHasStopped(t *testing.T) {
 		if warnings := r.expectValues(Options{From: from, Follows: true}, "b", context.DeadlineExceeded); !strings.Contains(warnings, secondID) {
 			t.Errorf("warnings = %q, expected one that names series %s", warnings, secondID)
 		}
-		r.expectValues(Options{From: from, To: &to}, "bx", nil)
+		r.expectValues(Options{From: from, To: &to}, "b!x", nil)
 		time.AfterFunc(time.Minute, stop)
 		r.expectRefusal(Options{From: from, Follows: true}, "b", secondID, "--source-cluster")
 
@@ -67,7 +67,7 @@ func TestFeedAsksAboutACopyOnceItsOwnClusterHasStopped(t *testing.T) {
 		r.publishValue(clone, "z")
 		r.expectValues(Options{From: from}, "bc", repository.ErrAmbiguous)
 		r.expectValues(Options{From: from, Series: clusterID}, "bc", nil)
-		r.expectValues(Options{From: from, Series: secondID}, "bxyz", nil)
+		r.expectValues(Options{From: from, Series: secondID}, "b!xyz", nil)
 	})
 }
 
@@ -93,7 +93,7 @@ func TestFeedStopsIfTheSeriesThatItLeftContinues(t *testing.T) {
 		r.publishValue(r.startRecordedSeries(secondID, 1, r.describeSeries(clusterID, 0)), "x")
 		r.startCoordinator(1)
 		time.AfterFunc(time.Minute, func() { r.publishValue(original, "b") })
-		r.expectRefusal(Options{From: from, Follows: true}, "x", clusterID+" has continued")
+		r.expectRefusal(Options{From: from, Follows: true}, "!x", clusterID+" has continued")
 	})
 }
 
@@ -105,7 +105,7 @@ func TestFeedAsksAfterARollbackPastItsSeries(t *testing.T) {
 			r.publishValue(r.startRecordedSeries(thirdID, thirdScope, r.describeSeries(clusterID, 0)), "c")
 			r.expectRefusal(Options{From: first}, "", secondID, thirdID, "--source-cluster")
 			r.expectRefusal(Options{From: from}, "", thirdID, "--source-cluster")
-			r.expectValues(Options{From: from, Series: thirdID}, "c", nil)
+			r.expectValues(Options{From: from, Series: thirdID}, "!c", nil)
 		})
 	}
 }
@@ -118,10 +118,10 @@ func TestFeedAsksAboutASeriesWithoutARecord(t *testing.T) {
 		third := r.publishValue(r.startSeries(thirdID), "c")
 		r.expectRefusal(Options{From: from, Follows: true}, "", secondID, "--source-cluster")
 		r.expectRefusal(Options{From: from, To: &third}, "", secondID, "--source-cluster")
-		r.expectRefusal(Options{From: from, Series: secondID}, "b", thirdID, "--source-cluster")
+		r.expectRefusal(Options{From: from, Series: secondID}, "!b", thirdID, "--source-cluster")
 		r.expectRefusal(Options{From: third, To: &second}, "", "was cut after")
-		r.expectValues(Options{From: from, To: &second}, "b", nil)
-		r.expectValues(Options{From: from, Series: secondID, To: &third}, "bc", nil)
+		r.expectValues(Options{From: from, To: &second}, "!b", nil)
+		r.expectValues(Options{From: from, Series: secondID, To: &third}, "!b!c", nil)
 		r.expectValues(Options{From: third, Series: secondID}, "", nil)
 	})
 }

@@ -97,6 +97,9 @@ func (b *Builder) Decide(id string, transaction record.Transaction) {
 	b.SetRecord(record.AppendTransactionKey(nil, []byte(id)), record.AppendTransaction(nil, &transaction))
 }
 
+// SkipAttempt uses up the number of one cut.
+func (b *Builder) SkipAttempt() { b.attemptNumber++ }
+
 // Publish adds a piece to each changed shard, publishes the snapshot and returns its id.
 func (b *Builder) Publish() string {
 	b.t.Helper()

@@ -1,4 +1,4 @@
-# 2240: The feed repeated ids, and ended with 0 after a lost site
+# 2240: The feed repeated ids, and ended with 0 after a lost site (open)
 
 **Found by** an independent model that compared the documents with the promises (bug 2085).
 
@@ -7,13 +7,18 @@ If a new cluster continued in another repository, a plain feed exited with 0, an
 
 **Cause.** Two consecutive cuts cannot tell a revived commit from a new one. The new cluster leaves no trace in the old repository.
 
-**Fix.** After a restore or a rollback, the feed looks each such id up in the retained cuts that led to its position, and omits it if one has the same attempt. A payment that was
-sent again has another attempt, and is listed. A feed without `--to` exits with 1 if its cluster claims no incarnation, for 12.5 s or with `--follow` for a minute.
-Dating an attempt by its sequence was rejected: it would skip the commits of a disk that no cut has seen.
+**Failed attempt** (dc0a912c, undone). The feed looked each such id up in the retained cuts before its position, and omitted it if one had the same attempt. Without `--to`, it exited with 1
+once its cluster claimed no incarnation. An independent model that tested this found three faults, each worse than the one that it replaced:
 
-**What stays.** If every cut that had the id's bucket has expired, the evidence is gone. The feed then lists the id and warns, because omitting it could lose a payment.
+| Change | What it broke |
+|---|---|
+| Omitting an id of an earlier cut | After a restore, its undo and a second restore, the feed silently omitted discarded payments that its consumer had never seen. |
+| Reading earlier cuts | The feed needed retired encryption keys, and stopped at the same cut on every resume. |
+| Failing for a stopped cluster | A plain feed of an auditor's copy always failed, and followers ended during a stop of 80 s. |
 
-**Cost.** The first cut after a restore or a rollback can read the statements of all retained recovery points. A plain feed waits up to 5 s for a claim. Reading the repository of a
-stopped cluster needs `--to`, and a follower must be started again after an outage of over a minute.
+Dating an attempt by its sequence was rejected too: it would skip the commits of a disk that no cut has seen.
 
-**Tests.** `TestFeedListsOnlyTheNewIDsOfABucketThatARollbackHasRevived`, `TestFeedListsAnIDAgainAfterARestoreOnlyIfItWasCommittedAgain`, `TestFeedFailsOnceItsClusterHasStopped`.
+**Why it stays open.** A position does not say where the consumer began, so the feed cannot know which ids it has seen, and a repeated id is safer than a missing one.
+A repository whose cluster continues elsewhere has the same objects as a copy, or as one whose cluster has only stopped.
+
+**Tests.** `TestKnownIssueFeedRepeatsAnIDThatARollbackHasRevived`, `TestKnownIssueFeedEndsWithoutTheCutsOfAnotherRepository`.

@@ -11,7 +11,6 @@ import (
 
 // rangeComparison finds the changes of a slot range that lies within one shard of each cut.
 type rangeComparison struct {
-	ctx           context.Context
 	scan          *changeScan
 	slots         slotRange
 	before, after *shardReader
@@ -105,15 +104,8 @@ func (r *rangeComparison) compareRecord() (isChanged bool, err error) {
 	if change.Kind == record.KindValue {
 		return true, nil
 	}
-	if header.IsOmitted(change.RecordKey) {
-		return false, nil
-	}
-	if change.IsNewCommit = r.isNewCommit(); change.IsNewCommit && r.scan.options.WasListed != nil && r.mayBeRevived() {
-		var wasListed bool
-		wasListed, err = r.scan.options.WasListed(r.ctx, change)
-		change.IsNewCommit = !wasListed
-	}
-	return true, err
+	change.IsNewCommit = r.isNewCommit()
+	return !header.IsOmitted(change.RecordKey), nil
 }
 
 func (r *rangeComparison) isNewCommit() bool {

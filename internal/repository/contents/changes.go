@@ -32,7 +32,7 @@ type Change struct {
 	IsExpired bool
 	// IsNewCommit is true for the record of an id that is committed in the cut of After, and neither committed nor retired in that of Before.
 	// Across a restore, or if After is the earlier cut, it may also be true for an id that they have in different buckets. After a rollback,
-	// it is also true for a retired id that has returned. ChangeOptions.WasListed removes those.
+	// it is also true for a retired id that has returned.
 	IsNewCommit bool
 }
 
@@ -61,9 +61,6 @@ type ChangeOptions struct {
 	MayRepeat bool
 	// RequiresAllIDs makes the scan return ErrIDsExpired if an id may have been both committed and retired between the cuts.
 	RequiresAllIDs bool
-	// WasListed, unless nil, clears IsNewCommit where it returns true. It is called concurrently, and only for a commit that
-	// a restore or a rollback may have brought back.
-	WasListed func(context.Context, *Change) (bool, error)
 	// FollowsRollback makes WriteFeedLines report a restore, because the cut after may lack writes that the cut before has.
 	FollowsRollback bool
 	// MaxPartCount limits the ranges into which one shard is divided. 0 means runtime.GOMAXPROCS.
@@ -118,7 +115,7 @@ func (s *changeScan) compareShards(ctx context.Context, before, after *Snapshot,
 				return err
 			}
 			defer s.memory.Release(memoryBytes)
-			comparison := rangeComparison{ctx: partContext, scan: s, slots: part}
+			comparison := rangeComparison{scan: s, slots: part}
 			comparison.before, comparison.after = plan.newReaders(partContext, part)
 			comparison.readers = []*shardReader{comparison.before, comparison.after}
 			for _, ancestor := range plan.ancestors {

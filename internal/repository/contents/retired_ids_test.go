@@ -2,12 +2,14 @@ package contents
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -73,4 +75,24 @@ func TestFeedRefusesACutThatHasRetiredIDsFromAfterARestore(t *testing.T) {
 			t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
 		}
 	}
+}
+
+// The rolled-back shard differs from the last cut only as that of TestFeedListsAnIDInABucketThatARollbackHasReopened does.
+func TestKnownIssueFeedRepeatsAnIDThatARollbackHasRevived(t *testing.T) {
+	source := createRepository(t)
+	builder := contentstest.NewBuilder(t, source, "cluster1", 1)
+	cuts := []*Snapshot{publishID(t, source, builder, 3, "first"), publishID(t, source, builder, 3, "payment")}
+	builder = contentstest.NewBuilder(t, source, repository.NewForkID("cluster1", 1), 1)
+	cuts = append(cuts, publishID(t, source, builder, 9, "later"))
+	builder = contentstest.NewBuilder(t, source, repository.NewForkID("cluster1", 2), 1)
+	cuts = append(cuts, publishID(t, source, builder, 3, "payment"))
+	var output strings.Builder
+	for index, cut := range cuts[1:] {
+		mustSucceed(t, WriteFeedLines(t.Context(), cuts[index], cut, ChangeOptions{}, &output))
+	}
+	var violation error
+	if count := strings.Count(output.String(), `{"type":"transaction","id":"payment"}`); count != 1 {
+		violation = fmt.Errorf("the feed lists the id %d times", count)
+	}
+	testkit.ExpectFailure(t, violation, "^the feed lists the id 2 times$")
 }

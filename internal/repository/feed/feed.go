@@ -81,7 +81,6 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 			after, err = openCompleteCut(ctx, source, *next, before)
 		}
 		if err == nil {
-			options.Changes.WasListed = cuts.newEarlierCuts(ctx, before.Manifest).hasCommit
 			options.Changes.FollowsRollback, cuts.hasPassedRollback = cuts.hasPassedRollback, false
 			err = contents.WriteFeedLines(ctx, before, after, options.Changes, output)
 		}

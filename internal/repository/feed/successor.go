@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/repository"
-	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // selectSuccessor returns the series that is known to continue the current one. Without one, it fails if the repository
@@ -137,7 +136,11 @@ func newUnknownOriginError(current *series, candidates []*series) error {
 func (c *cutFinder) checkOtherWriters(ctx context.Context, later []*series) error {
 	scope := c.graph.findScope(c.current)
 	if len(later) == 0 {
-		return c.checkWriterRuns(ctx, scope)
+		if c.Follows && c.writers.isLongStopped(ctx, c.current, scope) {
+			c.warnOnce("the cluster of series %s has stopped or cannot write to the repository; if a new cluster replaces it in another repository, "+
+				"give that as --repository, this one as --from-repository, and its id as --source-cluster", c.current.Series)
+		}
+		return nil
 	}
 	if index := slices.IndexFunc(later, func(s *series) bool { return c.isLeft[s.Series] }); index >= 0 {
 		return fmt.Errorf("%w: series %s has continued since the feed left it; stay in series %s with --source-cluster, or %s",
@@ -153,28 +156,6 @@ func (c *cutFinder) checkOtherWriters(ctx context.Context, later []*series) erro
 	}
 	for _, s := range later {
 		c.warnOnce("a copy of the cluster writes series %s; the feed stays in series %s", s.Series, c.current.Series)
-	}
-	return nil
-}
-
-// checkWriterRuns fails if the writer of the current series has stopped. A cluster that replaces it in another repository
-// leaves no trace in this one.
-func (c *cutFinder) checkWriterRuns(ctx context.Context, scope *int64) error {
-	var isStopped bool
-	var err error
-	if c.Follows {
-		isStopped, err = c.writers.isLongStopped(ctx, c.current, scope)
-	} else {
-		isStopped, err = c.writers.isStopped(ctx, c.current, scope)
-	}
-	switch {
-	case err != nil && ctx.Err() == nil && !errors.Is(err, errNoAnswer): // A reader of cuts needs no access to the registers.
-		c.warnOnce("cannot tell whether the cluster runs, or another has replaced it; permit reads of %s", witness.Prefix)
-	case isStopped:
-		return fmt.Errorf("%w: series %s may not have the newest data; if a new cluster replaces it in another repository, give that as --repository, "+
-			"this one as --from-repository, and its id as --source-cluster; otherwise resume once the cluster runs, or name the last cut with --to", ErrWriterStopped, c.current.Series)
-	case err != nil:
-		return err
 	}
 	return nil
 }

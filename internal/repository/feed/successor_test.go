@@ -166,7 +166,9 @@ func TestFeedWaitsUnderAnAliasOfTheRepository(t *testing.T) {
 		from := r.publishValue(r.startRecordedSeries(clusterID, 0), "a")
 		r.startCoordinator(0)()
 		r.must(r.getRegisters(clusterID, 0).WriteNotice(r.t.Context(), witness.Notice{ClusterID: clusterID, TopologyVersion: 1, Repository: "/mount", StoredIn: "/mount"}))
-		r.expectValues(Options{From: from, Follows: true}, "", ErrWriterStopped)
+		if warnings := r.expectValues(Options{From: from, Follows: true}, "", context.DeadlineExceeded); !strings.Contains(warnings, "has stopped") {
+			t.Errorf("warnings = %q, expected one that the cluster has stopped", warnings)
+		}
 	})
 }
 
@@ -202,19 +204,5 @@ func TestFeedIgnoresAnUnrelatedClusterOfALaterRelease(t *testing.T) {
 		path := filepath.Join(r.location, "sequence", "unrelated123", "999999999", "997")
 		r.must(os.WriteFile(path, fmt.Appendf(statement, "%x\n", sha256.Sum256(statement)), 0o600))
 		r.expectValues(Options{From: from}, "", nil)
-	})
-}
-
-// A cluster that replaces it in another repository leaves no trace in this one.
-func TestFeedFailsOnceItsClusterHasStopped(t *testing.T) {
-	runWithRepository(t, func(r testRepository) {
-		builder, stop := r.startRecordedSeries(clusterID, 0), r.startCoordinator(0)
-		from, to := r.publishValue(builder, "a"), r.publishValue(builder, "b")
-		r.expectValues(Options{From: from}, "b", nil)
-		r.expectValues(Options{From: from, Follows: true}, "b", context.DeadlineExceeded)
-		stop()
-		r.expectValues(Options{From: from}, "b", ErrWriterStopped)
-		r.expectValues(Options{From: from, Follows: true}, "b", ErrWriterStopped)
-		r.expectValues(Options{From: from, To: &to}, "b", nil)
 	})
 }

@@ -10,11 +10,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
-// stopTimeout is how long a cluster must claim no incarnation before a waiting feed fails.
-const stopTimeout = time.Minute
-
-// ErrWriterStopped ends a feed without a last cut, because another cluster may have later ones.
-var ErrWriterStopped = errors.New("the cluster has stopped, or cannot write to the repository")
+// stopWarningDelay is how long a cluster must claim no incarnation before a waiting feed says so.
+const stopWarningDelay = time.Minute
 
 // errNoAnswer means that a read of a register has timed out, as in an outage.
 var errNoAnswer = errors.New("a register in witness/ was not read in time")
@@ -92,21 +89,7 @@ func (w *writerObserver) isRunning(ctx context.Context, s *series, scope *int64)
 	return !isQuiet && err == nil, err
 }
 
-// isLongStopped reports whether its calls have read the same claim for stopTimeout.
-func (w *writerObserver) isLongStopped(ctx context.Context, s *series, scope *int64) (bool, error) {
-	if scope == nil {
-		return false, nil
-	}
-	// The cluster could not claim during an outage of the repository either.
-	if time.Since(w.readTime) >= witness.ObservationDuration {
-		w.claimTime = time.Now()
-	}
-	err := w.readClaim(ctx, s, *scope)
-	return err == nil && w.claim.Number > 0 && time.Since(w.claimTime) >= stopTimeout, err
-}
-
-// isStopped reports whether the writer of s has claimed incarnations, and does not any more.
-func (w *writerObserver) isStopped(ctx context.Context, s *series, scope *int64) (bool, error) {
-	isRunning, err := w.isRunning(ctx, s, scope)
-	return scope != nil && err == nil && !isRunning && w.claim.Number > 0, err
+// isLongStopped reports whether its calls have read the same claim for stopWarningDelay.
+func (w *writerObserver) isLongStopped(ctx context.Context, s *series, scope *int64) bool {
+	return scope != nil && w.readClaim(ctx, s, *scope) == nil && w.claim.Number > 0 && time.Since(w.claimTime) >= stopWarningDelay
 }

@@ -9,9 +9,13 @@ const (
 	lossDivisor, lossyCheckThreshold = 10, 2
 	// Each check without such a loss raises the target delay by 1/recoveryDivisor, which doubles it in 3 s.
 	recoveryDivisor = 20
-	// networkLimitRetention is how long the network counts as the bottleneck after its target was last below maxBurstDelay.
-	// One saturated peer loses too few of the writes to start that again.
+	// networkLimitRetention is how long the target is kept after it was last below maxBurstDelay. Meanwhile a single
+	// lost write counts, because one saturated peer loses too few of them to start the limit again.
 	networkLimitRetention = 5 * time.Second
+	// Once TCP shows no queue, and neither a packet nor a write was lost for coalescingTimeout, coalescing ends, because
+	// its delay alone keeps the windows at their floor. The limit is suspended only after limitTimeout without a lost write
+	// or congestion, because a node of a saturated cluster can see no loss for 3 s.
+	coalescingTimeout, limitTimeout = time.Second, 5 * time.Second
 	// retransmissionTimeout is the shortest one of TCP.
 	retransmissionTimeout = 200 * time.Millisecond
 )
@@ -20,7 +24,9 @@ const (
 type Network interface {
 	// IsCongested reports whether TCP has recently lost or queued packets.
 	IsCongested() bool
-	// CoalesceWrites makes the node send fewer and larger packets for duration.
+	// IsCongestedWithin is IsCongested, except that losses count only if the last one is more recent than maxLossAge.
+	IsCongestedWithin(maxLossAge time.Duration) bool
+	// CoalesceWrites makes the node send fewer and larger packets for duration, which replaces that of an earlier call.
 	CoalesceWrites(duration time.Duration)
 }
 
@@ -55,8 +61,10 @@ type congestion struct {
 	// These count the writes since the last check.
 	timelyCount, lostCount int
 	lossyCheckCount        int
-	// targetDelay is valid while the network is the bottleneck.
-	targetDelay time.Duration
+	// lossTime is that of the last check with lost writes.
+	lossTime time.Duration
+	// targetDelay is valid until targetEndTime. It applies only while the limit is not suspended.
+	targetDelay, targetEndTime time.Duration
 }
 
 // isLost reports whether a write has failed after waiting for an answer, or has come close to its timeout.
@@ -76,40 +84,53 @@ func (a *AdmissionController) tryStartNetworkCheck(now, delay time.Duration, isD
 		return false
 	}
 	c.lossyCheckCount++
-	hasLoss := c.lostCount > 0 && (c.lostCount*lossDivisor > c.timelyCount+c.lostCount || a.isNetworkLimited(now))
+	hasLoss := c.lostCount > 0 && (c.lostCount*lossDivisor > c.timelyCount+c.lostCount || now < c.targetEndTime)
 	if !hasLoss && int64(now) >= a.yieldEndTime.Load() {
 		c.lossyCheckCount = 0
+	} else {
+		c.lossTime = now
 	}
 	c.nextCheckTime, c.timelyCount, c.lostCount = now+networkCheckInterval, 0, 0
-	return c.lossyCheckCount > 0 || a.isNetworkLimited(now)
+	return c.lossyCheckCount > 0 || now < c.targetEndTime
 }
 
 // checkNetwork makes system calls, so the caller must not hold the mutex.
 func (a *AdmissionController) checkNetwork(now time.Duration) {
 	isCongested := a.network.IsCongested()
+	isStillCongested := isCongested && a.network.IsCongestedWithin(coalescingTimeout)
 	a.mutex.Lock()
 	a.updateNetworkTarget(now, isCongested)
+	hasRecovered := !isStillCongested && now-a.congestion.lossTime >= coalescingTimeout
 	lacksPackets := a.isNetworkLimited(now) && now < a.delayEndTime
 	a.mutex.Unlock()
-	if lacksPackets {
+	if hasRecovered {
+		a.network.CoalesceWrites(0)
+	} else if lacksPackets {
 		a.network.CoalesceWrites(saturationRetention)
 	}
 }
 
 func (a *AdmissionController) updateNetworkTarget(now time.Duration, isCongested bool) {
-	c, isLimited := &a.congestion, a.isNetworkLimited(now)
+	c := &a.congestion
+	hasTarget, isLossy := now < c.targetEndTime, isCongested && c.lossyCheckCount > 0
 	switch {
-	case isCongested && !isLimited && c.lossyCheckCount >= lossyCheckThreshold:
+	case isCongested && !hasTarget && c.lossyCheckCount >= lossyCheckThreshold:
 		c.targetDelay = min(a.node.lastDelay, maxBurstDelay) / 2
-	case !isLimited:
+	case !hasTarget:
 		return
-	case isCongested && c.lossyCheckCount > 0:
+	case isLossy:
 		c.targetDelay /= 2
 	default:
 		c.targetDelay += c.targetDelay / recoveryDivisor
 	}
 	c.targetDelay = min(max(c.targetDelay, a.node.baseDelay+max(a.node.baseDelay/2, minQueueDelay)), maxBurstDelay)
 	if c.targetDelay < maxBurstDelay {
-		a.networkLimitEndTime.Store(int64(now + networkLimitRetention))
+		c.targetEndTime = now + networkLimitRetention
+	}
+	switch {
+	case !isCongested && now-c.lossTime >= limitTimeout:
+		a.networkLimitEndTime.Store(0)
+	case isLossy || a.isNetworkLimited(now):
+		a.networkLimitEndTime.Store(int64(c.targetEndTime))
 	}
 }

@@ -33,6 +33,8 @@ type tcpStatistics struct {
 type congestionDetector struct {
 	latest               tcpStatistics
 	sampleTime, lossTime time.Time
+	// lastLossTime is that of the last sample with any new loss, and lossTime that of the last with minLossCount.
+	lastLossTime time.Time
 	// referenceLossCount is the lossCount of the sample at referenceTime.
 	referenceLossCount int64
 	referenceTime      time.Time
@@ -44,6 +46,9 @@ func (d *congestionDetector) addSample(now time.Time, sample tcpStatistics) {
 	if hasLosses {
 		d.lossTime = now
 	}
+	if sample.lossCount > d.latest.lossCount {
+		d.lastLossTime = now
+	}
 	if hasLosses || !isRecent {
 		d.referenceLossCount, d.referenceTime = sample.lossCount, now
 	}
@@ -51,23 +56,37 @@ func (d *congestionDetector) addSample(now time.Time, sample tcpStatistics) {
 }
 
 func (d *congestionDetector) isCongested(now time.Time) bool {
-	return now.Sub(d.lossTime) < lossRetention || d.latest.queueingDelay > maxUncongestedDelay
+	return d.isCongestedWithin(now, lossRetention)
+}
+
+func (d *congestionDetector) isCongestedWithin(now time.Time, maxLossAge time.Duration) bool {
+	return now.Sub(d.lossTime) < lossRetention && now.Sub(d.lastLossTime) < maxLossAge || d.latest.queueingDelay > maxUncongestedDelay
 }
 
 // IsNetworkCongested reports whether the link to node on lane, or any of LaneRaft, queues packets or has
 // recently lost one. It finds only the losses between two calls within lossRetention.
-func (t *Transport) IsNetworkCongested(lane Lane, node base.NodeID) (isCongested bool) {
+func (t *Transport) IsNetworkCongested(lane Lane, node base.NodeID) bool {
+	return t.pollLinks(lane, node, (*congestionDetector).isCongested)
+}
+
+// IsNetworkCongestedWithin is IsNetworkCongested, except that a link's losses count only if its last one is more recent than maxLossAge.
+func (t *Transport) IsNetworkCongestedWithin(lane Lane, node base.NodeID, maxLossAge time.Duration) bool {
+	return t.pollLinks(lane, node, func(d *congestionDetector, now time.Time) bool { return d.isCongestedWithin(now, maxLossAge) })
+}
+
+// pollLinks skips no link, because that one would later report its old losses as new.
+func (t *Transport) pollLinks(lane Lane, node base.NodeID, check func(*congestionDetector, time.Time) bool) (isCongested bool) {
 	now := time.Now()
 	t.links.Range(func(_, value any) bool {
 		if l := value.(*link); l.lane == LaneRaft || (l.lane == lane && l.peer == node) {
-			isCongested = l.pollCongestion(now)
+			isCongested = l.pollCongestion(now, check) || isCongested
 		}
-		return !isCongested
+		return true
 	})
 	return isCongested
 }
 
-func (l *link) pollCongestion(now time.Time) (isCongested bool) {
+func (l *link) pollCongestion(now time.Time, check func(*congestionDetector, time.Time) bool) (isCongested bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current == nil {
@@ -76,5 +95,5 @@ func (l *link) pollCongestion(now time.Time) (isCongested bool) {
 	if now.Sub(l.congestion.sampleTime) >= minStatisticsInterval {
 		l.congestion.addSample(now, l.current.socket.readStatistics())
 	}
-	return l.congestion.isCongested(now)
+	return check(&l.congestion, now)
 }

@@ -22,13 +22,8 @@ comment, and by body where those were unclear. It reran only the last. Names lac
 | An empty server's seeds are in two clusters | `EmptyServerIgnoresACopyAtAStaleSeedAddress`, `ForkedSeedIsRefusedWhileAnotherSeedIsOutsideItsFork` | It had no test, and [had regressed](bugs/2254-empty-server-joined-the-first-of-two-clusters.md). Now `EmptyServerJoinsNeitherOfTwoClustersThatItsSeedsName` |
 | An empty server without `--cluster` hears only a copy among its seeds | `EmptyServerIgnoresACopyWhileItsOtherSeedsAreSilent`, `ForkedSeedIsRefusedWhileASeedThatItDoesNotListIsSilent`, `KIEmptyServerJoinsACopyThatHasAllItsSeeds` | It had no test. Now `KIEmptyServerJoinsTheOnlyClusterThatAnswers`; 0.2.1 refused a copy while another seed was silent. |
 | The function is deleted | `OnlySeedsThatCannotBeRetiredMembersAreNew`, `SeedsOfACalleeAreCompared…`, `SharedHostNameKeeps…`, `RestoredStateExpires…`, `SeedThatDoesNotStateItsForkIsRefused` | None needed |
-
-These have no test:
-
-| Scenario | Deleted | State |
-|---|---|---|
-| Copies start while another copy has the address of their moved node | `KICopiesWaitWhileAnotherCopyHasTheAddressOfTheirMovedNode` | Unknown |
-| An undeclared volume clone of a release without stored names starts at its original's address | `KIVolumeCloneOfRelease02AtAFormerAddressIsNotRelocating` | Only such a disk at another address is tested (`DataDirectoryOpens`). |
+| Copies start while another copy has the address of their moved node | `KICopiesWaitWhileAnotherCopyHasTheAddressOfTheirMovedNode` | It had no test, and holds: `CopiesServeWhileAForkHasTheAddressOfTheirMovedNode` |
+| An undeclared volume clone of a release without stored names starts at its original's address | `KIVolumeCloneOfRelease02AtAFormerAddressIsNotRelocating` | It had no test. The clone waits beside its original, and is quarantined if outdated: `VolumeCloneWithoutAStoredNameLosesNoWriteAtTheAddressOfItsOriginal`. A current one of a stopped original is `KICloneOfAStoppedClusterTakesItsPlace`. |
 
 ## Marks
 

@@ -24,6 +24,8 @@ type loadedModel struct {
 	rates  []health.ShardLoad
 	// costFactors multiplies the cost of the requests of some shards.
 	costFactors map[base.ShardID]float64
+	// idRates has the transactions a second that have only their id on a shard, which its leader coordinates.
+	idRates map[base.ShardID]int64
 	// adjustUsage may be nil.
 	adjustUsage func(base.NodeID, *placement.NodeUsage)
 }
@@ -60,7 +62,7 @@ func (m *loadedModel) computeCPUCores() []float64 {
 	cores := make([]float64, m.LastNodeID+1)
 	for id, shard := range m.Shards {
 		rate, factor := m.rates[id], max(m.costFactors[id], 1)
-		cores[shard.PreferredLeader] += factor * float64(4*rate.WritesPerSecond+2*rate.ReadsPerSecond+rate.ScannedKeysPerSecond/8)
+		cores[shard.PreferredLeader] += factor * float64(4*(rate.WritesPerSecond+m.idRates[id])+2*rate.ReadsPerSecond+rate.ScannedKeysPerSecond/8)
 		for _, node := range shard.ListNodes() {
 			cores[node] += factor * float64(2*rate.WritesPerSecond)
 		}

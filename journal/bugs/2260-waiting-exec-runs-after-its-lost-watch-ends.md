@@ -12,7 +12,7 @@ redirect it does not. The model had no timeout, and no request after the transac
 network, so an `EXEC` in another slot no longer ends a watch on a former leader.
 
 **Limit.** An `UNWATCH` that is logged before the delayed `EXEC` arrives still admits it. The leader then sees the same requests as from a client that gave up its watch and another one that
-sends a plain `MULTI`. Ignoring that `UNWATCH` would refuse the user's plain `MULTI`s for 20 minutes after most shard moves.
+sends a plain `MULTI`. Ignoring that `UNWATCH` would refuse the user's plain `MULTI`s for 20 minutes after most shard moves. `TestKnownIssueDelayedExecOverwritesAfterUnwatch` shows it.
 
 **Cost.** Just after a change of leader, a plain `MULTI` beside a watch gets `TRYAGAIN` where it would have waited. A watch that a library has leaked on a former leader lasts for its 20 minutes.
 

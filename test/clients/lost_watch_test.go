@@ -24,6 +24,17 @@ func watchOnLeader(ctx context.Context, t *testing.T, cluster *clustertest.Clust
 	return connection
 }
 
+// moveLeader drains the leader of key, and waits until it redirects connection.
+func moveLeader(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, connection *redis.Conn, key string) {
+	cluster.MustRunAdmin("node", "drain", fmt.Sprint(cluster.FindLeader(key).ID()), "--leaders-only")
+	clustertest.WaitUntil(t, func() error {
+		if err := connection.Get(ctx, key).Err(); !redis.HasErrorPrefix(err, "MOVED") {
+			return fmt.Errorf("error of GET on the former leader = %w, expected MOVED", err)
+		}
+		return nil
+	})
+}
+
 func TestRestoreKeepsWatches(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.NewContext(t)
@@ -48,14 +59,7 @@ func TestFormerLeaderForwardsTheEndOfAWatch(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 1}), clustertest.NewContext(t)
 	unwatched, executed := watchOnLeader(ctx, t, cluster, "unwatched"), watchOnLeader(ctx, t, cluster, "executed")
-	leader := cluster.FindLeader("executed")
-	cluster.MustRunAdmin("node", "drain", fmt.Sprint(leader.ID()), "--leaders-only")
-	clustertest.WaitUntil(t, func() error {
-		if err := executed.Get(ctx, "executed").Err(); !redis.HasErrorPrefix(err, "MOVED") {
-			return fmt.Errorf("error of GET on the former leader = %w, expected MOVED", err)
-		}
-		return nil
-	})
+	moveLeader(ctx, t, cluster, executed, "executed")
 	cluster.Must(unwatched.Do(ctx, "UNWATCH").Err())
 	if err := incrementInMulti(ctx, executed, "executed"); err == nil {
 		t.Fatal("the watched EXEC has succeeded on the former leader, expected null")
@@ -105,6 +109,22 @@ func TestKnownIssueResentExecOverwritesBeforeUpgradeFinalize(t *testing.T) {
 		violation = fmt.Errorf("the EXEC without its watch has left the balance %s", client.Get(ctx, "balance").Val())
 	}
 	testkit.ExpectFailure(t, violation, "has left the balance 1$")
+}
+
+// The client has timed out, and its EXEC is delayed. A server sees the same requests if it has sent none, and the MULTI is another client's.
+func TestKnownIssueDelayedExecOverwritesAfterUnwatch(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 1}), clustertest.NewContext(t)
+	watcher, client := watchOnLeader(ctx, t, cluster, "balance"), cluster.NewClient()
+	moveLeader(ctx, t, cluster, watcher, "balance")
+	clustertest.WaitUntil(t, func() error { return client.Set(ctx, "balance", 50, 0).Err() })
+	cluster.Must(watcher.Do(ctx, "UNWATCH").Err())
+	clustertest.WaitUntil(t, func() error { return incrementInMulti(ctx, client, "{balance}other") })
+	var violation error
+	if err := incrementInMulti(ctx, client, "balance"); err == nil {
+		violation = fmt.Errorf("the EXEC without its watch has left the balance %s", client.Get(ctx, "balance").Val())
+	}
+	testkit.ExpectFailure(t, violation, "has left the balance 51$")
 }
 
 // A server sees the same requests from a single task that gives up its watch before a plain MULTI.

@@ -56,7 +56,7 @@ type admissionState struct {
 	nextError error
 	// backlogTime is when the requests of the last socket read may have arrived at the earliest.
 	backlogTime time.Time
-	// marks is in order of time, and has only those that the reader has not passed.
+	// marks is in order of time and of bytes, and has only those that the reader has not passed.
 	marks []streamMark
 	// position is nil until the first wait.
 	position atomic.Pointer[streamPosition]
@@ -237,6 +237,7 @@ func (c *connection) advanceBacklogTime() {
 	if !isKnown {
 		sentBytes += maxSendBufferBytes
 	}
+	state.marks = slices.DeleteFunc(state.marks, func(earlier streamMark) bool { return earlier.byteCount >= sentBytes })
 	state.marks = append(state.marks, streamMark{now, sentBytes})
 }
 

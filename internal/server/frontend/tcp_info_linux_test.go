@@ -58,3 +58,19 @@ func TestBacklogOfABlockedSenderIsNoOlderThanItsBuffers(t *testing.T) {
 		t.Errorf("backlogTime = %v beyond both buffers, expected at least %v", c.admission.backlogTime, startTime)
 	}
 }
+
+func TestBufferThatWasFullOnceDoesNotAgeTheLaterBacklog(t *testing.T) {
+	sender, receiver := openSocketPair(t)
+	if _, err := sender.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := receiver.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	c, startTime := &connection{tcpSocket: receiver, totalReadBytes: 1}, time.Now()
+	c.admission.marks = []streamMark{{startTime.Add(-time.Second), maxSendBufferBytes}}
+	c.advanceBacklogTime()
+	if c.advanceBacklogTime(); c.admission.backlogTime.Before(startTime) {
+		t.Errorf("backlogTime = %v with an empty buffer, expected at least %v", c.admission.backlogTime, startTime)
+	}
+}

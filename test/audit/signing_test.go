@@ -8,12 +8,33 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
+
+// listNewPacks returns the sorted paths of the packs that snapshot id needs and that were uploaded after previousID.
+// A merge between the two can have uploaded them under its own id.
+func listNewPacks(t *testing.T, location, previousID, id string) []string {
+	t.Helper()
+	store, err := repository.Open(t.Context(), location, repository.Options{})
+	mustSucceed(t, err)
+	defer func() { mustSucceed(t, store.Close()) }()
+	manifest, err := store.ReadManifest(t.Context(), id)
+	mustSucceed(t, err)
+	isNew := make(map[string]bool)
+	mustSucceed(t, store.VisitNeededChains(t.Context(), manifest, func(shard repository.Shard) error {
+		for _, piece := range shard.Pieces {
+			if piece.Pack.SnapshotID > previousID {
+				isNew[piece.Pack.GetPath()] = true
+			}
+		}
+		return nil
+	}))
+	return slices.Sorted(maps.Keys(isNew))
+}
 
 func TestPublicKeyDetectsTampering(t *testing.T) {
 	t.Parallel()
@@ -49,9 +70,7 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 	original.expectFailure("signature check failed", "verify", ids[3], "--public-key", otherKeys("signing.pub"))
 
 	files := readFiles(t, original.repository)
-	packs := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool {
-		return !strings.HasPrefix(path, "data/"+ids[3]+"/") || strings.Contains(path, "/shards")
-	})
+	packs := listNewPacks(t, original.repository, ids[2], ids[3])
 	if len(packs) < 2 {
 		t.Fatalf("packs of the last snapshot = %v, expected at least 2", packs)
 	}

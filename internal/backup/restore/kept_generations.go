@@ -21,8 +21,6 @@ import (
 const (
 	// keptGenerationsKey holds a list of KeptGeneration, oldest first. It needs base.FeatureRestoreChecks.
 	keptGenerationsKey = system.KeptGenerationsKey
-	// fenceRepetitionTimeout bounds repeatFences, during which clients are refused.
-	fenceRepetitionTimeout = time.Second
 	// The delay after a failed verification or copy doubles up to maxVerificationRetryDelay.
 	maxVerificationRetryDelay = time.Minute
 )
@@ -50,11 +48,11 @@ func findKeptGeneration(current *topology.Topology, generation base.Generation) 
 	return KeptGeneration{}, false, err
 }
 
-// repeatFences makes the followers apply the fence, so that their kept replicas are known to be complete. A follower
-// learns that an entry is committed from the next entry, and a fenced shard has no other.
-func (c *Coordinator) repeatFences(ctx context.Context, operation Operation, generation base.Generation) {
+// repeatFences makes a majority of each shard log that the fence is committed, so that their kept replicas are complete,
+// also after a crash. A replica logs the commit index only with the next entry, and a fenced shard has no other.
+func (c *Coordinator) repeatFences(ctx context.Context, operation Operation, generation base.Generation) error {
 	request := ShardQueryRequest{Generation: generation, Epoch: operation.ID, Action: actionRepeatFence}
-	c.queryShards(ctx, request, fenceRepetitionTimeout, (*shardQueryResult).isEveryShardSeen)
+	return c.queryShards(ctx, request, fenceTimeout, (*shardQueryResult).isEveryShardSeen).checkFenced(nil)
 }
 
 // releaseKeptGenerations erases this node's copies of the replaced generations that current does not list.

@@ -4,21 +4,45 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
+// replayTimeout bounds one call of keepGeneration, during which the node follows no change of the topology. Its callers retry.
+const replayTimeout = 5 * time.Second
+
 // keepReplacedGenerations precedes each erasure of local replicas.
 func (s *Service) keepReplacedGenerations(current *topology.Topology) error {
 	list, err := readKeptGenerations(current)
 	for _, kept := range list {
-		err = errors.Join(err, s.Engine.KeepGeneration(kept.Generation))
+		err = errors.Join(err, s.keepGeneration(kept.Generation))
 	}
 	return err
+}
+
+// keepGeneration keeps the local replicas of generation once they have applied their committed entries. Until then only
+// their logs, which are erased with them, have the last writes.
+func (s *Service) keepGeneration(generation base.Generation) error {
+	if err := fault.Inject("restore.member.keep"); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), replayTimeout)
+	defer cancel()
+	for _, replica := range s.Host.ListReplicas() {
+		if replica.Group == base.SystemGroup || replica.Group.Generation() != generation {
+			continue
+		}
+		if err := s.Host.WaitUntilApplied(ctx, replica.Group); err != nil {
+			return fmt.Errorf("keep generation %d: %w", generation, err)
+		}
+	}
+	return s.Engine.KeepGeneration(generation)
 }
 
 func (s engineStorage) ReleaseKeptGenerations(isReleased func(base.Generation) bool) error {
@@ -26,7 +50,7 @@ func (s engineStorage) ReleaseKeptGenerations(isReleased func(base.Generation) b
 }
 
 func (s engineStorage) ListKeptReplicas(kept KeptGeneration) (replicas []ReplicaState, err error) {
-	if err := s.Engine.KeepGeneration(kept.Generation); err != nil {
+	if err := s.keepGeneration(kept.Generation); err != nil {
 		return nil, err
 	}
 	err = s.Engine.ReadKeptGeneration(kept.Generation, func(reader *storage.CheckpointReader) error {

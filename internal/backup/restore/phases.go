@@ -139,7 +139,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			operation.State = StateSafetySnapshot
 		}
 		if operation.needsSafetySnapshot() && c.canKeepReplacedData() {
-			c.repeatFences(ctx, *operation, planned.ReplacedGeneration)
+			return c.repeatFences(ctx, *operation, planned.ReplacedGeneration)
 		}
 
 	case StateSafetySnapshot:
@@ -254,8 +254,8 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 	found := c.queryShards(ctx, request, fenceTimeout, func(found *shardQueryResult) bool {
 		return found.isEveryShardSeen() || (found.findUnseenShard(planned.UnavailableShards) == 0 && found.isEveryNodeTried())
 	})
-	if shard := found.findUnseenShard(planned.UnavailableShards); shard != 0 {
-		return fmt.Errorf("shard %d could not be fenced within %v, because it has no leader; run the restore again", shard, fenceTimeout)
+	if err := found.checkFenced(planned.UnavailableShards); err != nil {
+		return err
 	}
 	operation.HasKeys = found.hasKeys
 	if found.hasKeys && !operation.Request.Replace {
@@ -267,6 +267,14 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 		}
 	}
 	return fault.Inject("restore.coordinator.fenced")
+}
+
+// checkFenced fails if a shard outside unavailableShards has not answered a request to log the fence.
+func (r *shardQueryResult) checkFenced(unavailableShards []base.ShardID) error {
+	if shard := r.findUnseenShard(unavailableShards); shard != 0 {
+		return fmt.Errorf("shard %d could not be fenced within %v, because it has no leader; run the restore again", shard, fenceTimeout)
+	}
+	return nil
 }
 
 // switchGeneration records the decision. A node that was replaced or removed since staging is left

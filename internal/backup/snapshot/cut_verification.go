@@ -278,17 +278,13 @@ func (c *coordinator) verifySalvage(ctx context.Context, location, id string) er
 		return errors.Join(fmt.Errorf("the history does not end with snapshot %s: %w", id, base.ErrCorrupt), errors.Join(history.Problems...))
 	}
 	recordProgress(ctx, 0)
-	damage, err := c.readUnverifiedPieces(ctx, store, catalog.Target{Repository: location, Series: series}, manifest, newVerifiedPieces())
-	if damage.paths != nil {
-		return fmt.Errorf("%s: %w", damage.reason, base.ErrCorrupt)
-	}
-	return err
+	return c.readAllPieces(ctx, store, location, manifest)
 }
 
 func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPieces, id string) error {
 	stored := c.getCatalog()
 	if !strings.HasPrefix(id, stored.Series+"-") {
-		return fmt.Errorf("the cluster has left the series of %s: %w", id, repository.ErrNotFound)
+		return c.verifySnapshotOfLeftSeries(ctx, stored.Repository, id)
 	}
 	snapshot, isListed := stored.FindSnapshot(id)
 	if !isListed {
@@ -320,4 +316,33 @@ func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPiec
 	default:
 		return err
 	}
+}
+
+// verifySnapshotOfLeftSeries reads the snapshot id at location in full. It records no damage, because the cluster never
+// writes to a series that it has left.
+func (c *coordinator) verifySnapshotOfLeftSeries(ctx context.Context, location, id string) error {
+	if err := fault.Inject(PointVerification); err != nil {
+		return err
+	}
+	store, err := c.openRepository(ctx, location)
+	if err != nil {
+		return err
+	}
+	readContext, cancel := context.WithTimeout(ctx, recordReadTimeout)
+	defer cancel()
+	manifest, err := store.ReadManifest(readContext, id)
+	if err != nil {
+		return err
+	}
+	return c.readAllPieces(ctx, store, location, manifest)
+}
+
+// readAllPieces has the nodes read a cut that the catalog does not list. store is the repository at location.
+func (c *coordinator) readAllPieces(ctx context.Context, store *repository.Repository, location string, manifest repository.Manifest) error {
+	series, _, _ := repository.ParseID(manifest.ID) // ReadManifest has checked it.
+	damage, err := c.readUnverifiedPieces(ctx, store, catalog.Target{Repository: location, Series: series}, manifest, newVerifiedPieces())
+	if damage.paths != nil {
+		return fmt.Errorf("%s: %w", damage.reason, base.ErrCorrupt)
+	}
+	return err
 }

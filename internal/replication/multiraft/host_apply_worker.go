@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -97,6 +98,9 @@ func (w *applyWorker) applyTasks(hosted *hostedReplica, tasks []*ApplyTask) (err
 func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 	w.beginBatch()
 	for index, task := range tasks {
+		if fault.IsEnabled && task.locations != nil && task.Group != base.SystemGroup {
+			_ = fault.Inject("multiraft.replay") // Only a delay is meaningful here.
+		}
 		if err := task.Load(w.pool.host.log.ReadAt); err != nil {
 			return err
 		}

@@ -99,9 +99,10 @@ type Header struct {
 	IsParentVerified bool `json:"is_parent_verified,omitempty"`
 	// HasChainTerms is set while Chain.Term is current. A coordinator of release 0.2.0 drops it, and updates no term.
 	HasChainTerms bool `json:"has_chain_terms,omitempty"`
-	// KeepsPartialFlags is dropped by a coordinator of release 0.2.1, which sets no Snapshot.IsPartial. MayLackPartialFlags
-	// is then set until SetPartialSnapshots.
+	// KeepsPartialFlags is dropped by a coordinator of release 0.2.1, which sets no Snapshot.IsPartial, and KeepsPointFlags
+	// by one up to 0.3.0, which sets no Snapshot.IsKeptPoint. MayLackPartialFlags is then set until SetSnapshotFlags.
 	KeepsPartialFlags   bool `json:"keeps_partial_flags,omitempty"`
+	KeepsPointFlags     bool `json:"keeps_point_flags,omitempty"`
 	MayLackPartialFlags bool `json:"may_lack_partial_flags,omitempty"`
 	// ForkTime is when the cluster last found that a copy of itself had continued its sequence.
 	ForkTime time.Time `json:"fork_time,omitzero"`

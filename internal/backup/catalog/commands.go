@@ -220,6 +220,7 @@ func (m *Manager) RepairSnapshot(now Clock, manifest repository.Manifest) []Acti
 		c.Snapshots = slices.Clone(c.Snapshots)
 		snapshot := &c.Snapshots[index]
 		snapshot.Link, snapshot.CutTime, snapshot.Kind = manifest.GetLink(), manifest.CutTime, cmp.Or(snapshot.Kind, manifest.GetSnapshotKind())
+		snapshot.IsKeptPoint = manifest.Kind == repository.KindPoint
 	}
 	return m.SetDamage(now, manifest.ID, "")
 }

@@ -129,8 +129,9 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 		// `node fork` has made this another cluster, which keeps only the settings.
 		stored = Catalog{Header: Header{Settings: stored.Settings, LossCount: stored.LossCount}}
 	}
-	if !stored.KeepsPartialFlags {
-		stored.KeepsPartialFlags, stored.MayLackPartialFlags = true, len(stored.Snapshots) > 0 || stored.Decision != nil
+	if !stored.KeepsPartialFlags || !stored.KeepsPointFlags {
+		stored.KeepsPartialFlags, stored.KeepsPointFlags = true, true
+		stored.MayLackPartialFlags = len(stored.Snapshots) > 0 || stored.Decision != nil
 	}
 	m.catalog, m.stored = stored.Clone(), stored.Clone()
 	c := &m.catalog

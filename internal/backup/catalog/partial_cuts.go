@@ -25,12 +25,16 @@ func (w *WindowState) recordCutState(isPartial bool) {
 	w.IsPartial = isPartial
 }
 
-// SetPartialSnapshots ends Header.MayLackPartialFlags. ids has the snapshots whose manifests are PARTIAL.
-func (m *Manager) SetPartialSnapshots(now Clock, ids []string) []Action {
-	c, isPartial := &m.catalog, convertToSet(ids)
+// SnapshotFlags has the ids of the snapshots whose manifests are PARTIAL, and of those whose manifests are recovery points.
+type SnapshotFlags struct{ PartialIDs, KeptPointIDs []string }
+
+// SetSnapshotFlags ends Header.MayLackPartialFlags.
+func (m *Manager) SetSnapshotFlags(now Clock, flags SnapshotFlags) []Action {
+	c, isPartial, isKeptPoint := &m.catalog, convertToSet(flags.PartialIDs), convertToSet(flags.KeptPointIDs)
 	m.now, c.Snapshots, c.MayLackPartialFlags = now, slices.Clone(c.Snapshots), false
 	for index, snapshot := range c.Snapshots {
 		c.Snapshots[index].IsPartial = snapshot.IsPartial || isPartial[snapshot.ID]
+		c.Snapshots[index].IsKeptPoint = snapshot.IsKeptPoint || isKeptPoint[snapshot.ID]
 	}
 	m.markChanged()
 	return m.advance()

@@ -68,7 +68,7 @@ func TestRetentionWaitsForThePartialFlagsOfRelease021(t *testing.T) {
 	c.replaceManager()
 	c.updateSettings(func(settings *Settings) { settings.Retention.KeepLast = 1 })
 	c.runFor(time.Minute)
-	c.run(c.manager.SetPartialSnapshots(c.now, []string{c.stored.Head.Cut.ID}), nil)
+	c.run(c.manager.SetSnapshotFlags(c.now, SnapshotFlags{PartialIDs: []string{c.stored.Head.Cut.ID}}), nil)
 	c.runFor(time.Minute)
 	if ids := c.stored.SelectExpired(c.stored.Settings.Retention); len(ids) > 0 {
 		t.Errorf("expired snapshots = %v, expected none", ids)

@@ -197,3 +197,23 @@ func TestKeptPointDisplacesNoSnapshotFromRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionWaitsForTheKeptPointsOfRelease030(t *testing.T) {
+	c := newDefaultCluster(t, overwrites)
+	c.updateSettings(func(settings *Settings) { settings.Interval = 0 })
+	c.runFor(11 * time.Second)
+	c.takeSnapshot()
+	c.takeSnapshot()
+	point := c.listCuts()[0].Manifest
+	c.run(c.manager.KeepPoint(c.now, point, Hold{ID: point.ID, Reason: "audit"}, "alice"))
+	c.stored.KeepsPointFlags, c.stored.Snapshots[0].IsKeptPoint = false, false
+	c.replaceManager()
+	retention := Retention{KeepMonthly: 1}
+	if ids := new(c.manager.GetCatalog()).SelectExpired(retention); len(ids) > 0 {
+		t.Errorf("expired snapshots = %v before the flags are known, expected none", ids)
+	}
+	c.run(c.manager.SetSnapshotFlags(c.now, SnapshotFlags{KeptPointIDs: []string{point.ID}}), nil)
+	if ids := c.stored.SelectExpired(retention); len(ids) > 0 || c.stored.MayLackPartialFlags {
+		t.Errorf("expired snapshots = %v and MayLackPartialFlags = %t, expected none and false", ids, c.stored.MayLackPartialFlags)
+	}
+}

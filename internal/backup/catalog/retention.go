@@ -38,7 +38,7 @@ func (r Retention) Validate() error {
 // so a stopped schedule or a stepped clock never expires the newest snapshots.
 func (c *Catalog) SelectExpired(retention Retention) []string {
 	ids := []string{}
-	if !retention.IsEnabled() || len(c.SuspectedPaths) > 0 || c.MayLackPartialFlags { // The snapshots that it would keep may be damaged or PARTIAL.
+	if !retention.IsEnabled() || len(c.SuspectedPaths) > 0 || c.MayLackPartialFlags { // The snapshots that it would keep may be damaged, PARTIAL or kept points.
 		return ids
 	}
 	candidates := slices.DeleteFunc(slices.Clone(c.Snapshots), func(snapshot Snapshot) bool { return snapshot.IsDamaged || snapshot.Kind == repository.KindSafety })

@@ -52,7 +52,7 @@ func (p *publisher) restartSequence(reason string, lineage Lineage) {
 		c.PreviousSeries = c.Series
 	}
 	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, LossCount: c.LossCount, Generation: c.Generation,
-		PreviousSeries: c.PreviousSeries, Lineage: lineage, KeepsPartialFlags: true, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
+		PreviousSeries: c.PreviousSeries, Lineage: lineage, KeepsPartialFlags: true, KeepsPointFlags: true, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
 	c.Snapshots, c.Events = nil, events
 	p.statementState, p.statementError = statementState{lastTicket: p.lastTicket}, nil
 	p.cleanup.resetTimers()

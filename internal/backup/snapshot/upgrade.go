@@ -113,12 +113,12 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 	return snapshots, nil
 }
 
-// restorePartialFlags returns once the catalog knows which snapshots of release 0.2.1 are PARTIAL, or the term ends.
+// restorePartialFlags returns once the catalog knows which snapshots of earlier releases are PARTIAL or kept points, or the term ends.
 func (c *coordinator) restorePartialFlags() {
 	for delay := catalogRetryInterval; c.getHeader().MayLackPartialFlags; delay = min(2*delay, time.Minute) {
-		ids, err := c.listPartialSnapshots()
+		flags, err := c.readSnapshotFlags()
 		if err == nil {
-			_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) { return c.manager.SetPartialSnapshots(now, ids), nil })
+			_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) { return c.manager.SetSnapshotFlags(now, flags), nil })
 		}
 		c.logFailure("retention waits until the manifests from before the upgrade have been read", err)
 		if err != nil && syncutil.Sleep(c.ctx, delay) != nil {
@@ -155,32 +155,40 @@ func (c *coordinator) findUnflaggedPoints() {
 	}
 }
 
-func (c *coordinator) listPartialSnapshots() (ids []string, err error) {
+func (c *coordinator) readSnapshotFlags() (flags catalog.SnapshotFlags, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, collectionTimeout)
 	defer cancel()
 	header := c.getHeader()
-	// The flag only keeps other snapshots from being deleted, so it needs no trusted signature.
+	// The flags only keep other snapshots from being deleted, so they need no trusted signature.
 	store, err := repository.Open(ctx, header.Repository, c.config.Keys.WithoutKeys())
 	if err != nil {
-		return nil, err
+		return flags, err
 	}
 	defer func() { _ = store.Close() }()
 	if _, err := store.ListClusters(ctx, header.Series); err != nil {
-		return nil, err // An unmounted repository would have an empty listing.
+		return flags, err // An unmounted repository would have an empty listing.
 	}
 	listing, err := store.ListSnapshots(ctx)
 	for _, unreadable := range listing.SelectCluster(header.Series).Unreadable {
 		if !repository.IsDamage(unreadable.Err) {
-			return nil, unreadable.Err
+			return flags, unreadable.Err
 		}
 	}
 	if decided, _ := repository.DecodeStatement(cmp.Or(header.Decision, &catalog.Decision{}).Encoded); decided.Manifest != nil {
 		listing.Manifests = append(listing.Manifests, *decided.Manifest)
 	}
-	for _, manifest := range listing.Manifests {
-		if manifest.IsPartial() {
-			ids = append(ids, manifest.ID)
+	for _, event := range listUnpublishedEvents(&header) {
+		if event.Point != nil {
+			listing.Manifests = append(listing.Manifests, *event.Point)
 		}
 	}
-	return ids, err
+	for _, manifest := range listing.Manifests {
+		if manifest.IsPartial() {
+			flags.PartialIDs = append(flags.PartialIDs, manifest.ID)
+		}
+		if manifest.Kind == repository.KindPoint {
+			flags.KeptPointIDs = append(flags.KeptPointIDs, manifest.ID)
+		}
+	}
+	return flags, err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -53,8 +54,12 @@ Adding a hold needs the snapshot role, and releasing one the admin role.`,
 				}
 			case slices.Contains(holds, hold.Hold):
 				holds, err = callAdminRoute(command, flags, snapshot.RemoveHoldRoute, hold)
-			default:
-				err = fmt.Errorf("snapshot %s has no hold with the reason %q; run this command without ID to list the holds", hold.ID, hold.Reason)
+			default: // An earlier run may have released the hold before the repository could record that.
+				hold.RequiresRelease = true
+				holds, err = callAdminRoute(command, flags, snapshot.RemoveHoldRoute, hold)
+				if errors.Is(err, admin.ErrNotFound) || errors.Is(err, admin.ErrInvalid) {
+					err = fmt.Errorf("snapshot %s has no hold with the reason %q; run this command without ID to list the holds", hold.ID, hold.Reason)
+				}
 			}
 		}
 		if err != nil {

@@ -30,14 +30,14 @@ func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, PruneRoute, (*coordinator).prune)
 	handleRoute(s, server, ScrubRoute, (*coordinator).handleScrub)
 	handleRoute(s, server, CheckRepositoryRoute, (*coordinator).handleCheckRepository)
-	handleQuery(s, server, ListRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(false) })
-	handleQuery(s, server, ExcludedRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(true) })
+	handleCatalogQuery(s, server, ListRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(false) })
+	handleCatalogQuery(s, server, ExcludedRoute, func(c *coordinator) []ListedSnapshot { return c.listSnapshots(true) })
 	handleQuery(s, server, HistoryRoute, func(c *coordinator) []catalog.Attempt {
 		return slices.DeleteFunc(append([]catalog.Attempt{}, c.listAttempts()...), func(attempt catalog.Attempt) bool { return attempt.IsRecoveryPoint })
 	})
 	handleQuery(s, server, StatusRoute, (*coordinator).getStatus)
 	handleQuery(s, server, GetSettingsRoute, func(c *coordinator) catalog.Settings { return c.getHeader().Settings })
-	handleQuery(s, server, ListHoldsRoute, func(c *coordinator) []catalog.Hold { return append([]catalog.Hold{}, c.getHeader().Holds...) })
+	handleCatalogQuery(s, server, ListHoldsRoute, func(c *coordinator) []catalog.Hold { return append([]catalog.Hold{}, c.getHeader().Holds...) })
 }
 
 func handleRoute[Request, Response any](s *Service, server *admin.Server, route admin.Route[Request, Response],
@@ -67,12 +67,26 @@ func handleRoute[Request, Response any](s *Service, server *admin.Server, route 
 // handleQuery answers only after a quorum check, so a deposed coordinator returns no outdated catalog.
 func handleQuery[Response any](s *Service, server *admin.Server, route admin.Route[admin.Empty, Response], query func(*coordinator) Response) {
 	handleRoute(s, server, route, func(c *coordinator, _ context.Context, _ admin.Empty) (Response, error) {
-		response := query(c)
-		if c.system.Confirm() != nil {
-			return response, system.ErrNotCoordinator
-		}
-		return response, nil
+		return runConfirmedQuery(c, query)
 	})
+}
+
+// handleCatalogQuery is handleQuery for a list that the statements in the repository determine.
+func handleCatalogQuery[Response any](s *Service, server *admin.Server, route admin.Route[admin.Empty, Response], query func(*coordinator) Response) {
+	handleRoute(s, server, route, func(c *coordinator, ctx context.Context, _ admin.Empty) (response Response, err error) {
+		if err := c.requireCurrentCatalog(ctx); err != nil {
+			return response, err
+		}
+		return runConfirmedQuery(c, query)
+	})
+}
+
+func runConfirmedQuery[Response any](c *coordinator, query func(*coordinator) Response) (Response, error) {
+	response := query(c)
+	if c.system.Confirm() != nil {
+		return response, system.ErrNotCoordinator
+	}
+	return response, nil
 }
 
 // checkRequestID refuses the ids of the cluster's own requests.
@@ -156,8 +170,10 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 		return catalog.Settings{}, admin.Errorf(admin.ErrConflict, "checkpoint_window needs `stillpoint upgrade finalize`, before which the nodes keep no checkpoints")
 	}
 	// The policy has one change time, so a change of any field would override all that the system group has missed.
-	if change.hasPolicyField() && c.system.MayLackSettings() {
-		return catalog.Settings{}, admin.Errorf(admin.ErrConflict, "the re-formed system group has not read the schedule and the retention in the repository yet; see `stillpoint shard recover --last-report` and the coordinator's log")
+	if change.hasPolicyField() {
+		if err := c.requireCurrentCatalog(ctx); err != nil {
+			return catalog.Settings{}, err
+		}
 	}
 	if change.Repository != nil {
 		previous := c.getHeader().Settings

@@ -128,6 +128,9 @@ func listUnpublishedEvents(header *catalog.Header) []repository.Event {
 }
 
 func (c *coordinator) handleRemoveHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {
+	if err := c.requireCurrentCatalog(ctx); err != nil {
+		return nil, err
+	}
 	series := c.getHeader().Series
 	_, err := c.runOnce(ctx, request.RequestID, func(now catalog.Clock, _ *catalog.Command) error {
 		c.manager.RemoveUserHold(now, request.Hold, getUserName(ctx))
@@ -136,7 +139,28 @@ func (c *coordinator) handleRemoveHold(ctx context.Context, request HoldRequest)
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForPublishedHolds(ctx, series)
+	holds, err := c.waitForPublishedHolds(ctx, series)
+	if err == nil && request.RequiresRelease {
+		err = c.checkReleaseRecorded(ctx, series, request.Hold)
+	}
+	return holds, err
+}
+
+// checkReleaseRecorded returns admin.ErrNotFound unless the history of series has a release of hold.
+func (c *coordinator) checkReleaseRecorded(ctx context.Context, series string, hold catalog.Hold) error {
+	ctx, cancel := context.WithTimeout(ctx, recordReadTimeout)
+	defer cancel()
+	store, err := c.openRepository(ctx, c.getHeader().Repository)
+	if err != nil {
+		return err
+	}
+	history, err := store.ReadHistory(ctx, series)
+	if err != nil || slices.ContainsFunc(history.Events, func(event repository.Event) bool {
+		return event.Kind == repository.EventRelease && event.Snapshot.ID == hold.ID && event.Reason == hold.Reason
+	}) {
+		return err
+	}
+	return admin.Errorf(admin.ErrNotFound, "snapshot %.100q has had no hold with the reason %.200q", hold.ID, hold.Reason)
 }
 
 // getUserName is never empty.

@@ -25,6 +25,9 @@ func (c *coordinator) waitForSnapshotList(ctx context.Context, location string) 
 	if err := c.system.WaitForObservation(ctx); err != nil {
 		return stored, err
 	}
+	if err := c.requireCurrentCatalog(ctx); err != nil {
+		return stored, err
+	}
 	var repositoryErr error
 	err = c.waitUntil(ctx, func() bool {
 		stored, repositoryErr = c.manager.GetCatalog(), c.manager.GetRepositoryError()

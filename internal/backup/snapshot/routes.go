@@ -99,6 +99,8 @@ func (i Identified) getRequestID() string { return i.RequestID }
 type HoldRequest struct {
 	Identified
 	catalog.Hold
+	// RequiresRelease makes a removal fail unless it, or an earlier one, has released the hold. Releases up to 0.3.0 reject it.
+	RequiresRelease bool `json:"requires_release,omitempty"`
 }
 
 // ListedSnapshot describes a COMPLETE snapshot.

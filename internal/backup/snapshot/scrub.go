@@ -125,6 +125,9 @@ type scrubber struct {
 }
 
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
+	if err := c.requireCurrentCatalog(ctx); err != nil {
+		return ScrubReport{}, err
+	}
 	header := c.getHeader()
 	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
 		previousKeys: map[int][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}

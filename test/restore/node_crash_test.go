@@ -47,10 +47,14 @@ func TestSafetySnapshotOfALeftSeriesIsCopiedOnlyIfItIsDamaged(t *testing.T) {
 				_, err := cluster.RunOnRepository(t.Context(), "repository", "hold", emptyID, "--force")
 				return err
 			})
-			series, _, _ := strings.Cut(emptyID, "-")
-			if id := cluster.MustCreateSnapshot().ID; strings.HasPrefix(id, series+"-") {
-				t.Fatalf("the new snapshot is %s, expected one of another series", id)
-			}
+			cluster.MustRunAdmin("snapshot", "retention", "--keep-last", "100")
+			clustertest.WaitUntil(t, func() error {
+				status := clustertest.DecodeJSON[struct{ Snapshots snapshot.Status }](t, cluster.MustRunAdmin("status", "--json")).Snapshots
+				if strings.HasPrefix(emptyID, status.Series+"-") {
+					return fmt.Errorf("series = %s, expected another", status.Series)
+				}
+				return nil
+			})
 			if isDamaged {
 				flipBit(basePath)
 			}

@@ -11,4 +11,7 @@ a later entry, and the repetition of the fence, which is that entry, gave up sil
 
 **Test.** `TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog`. The failure of the repetition has no test of its own.
 
+**Failed attempt.** At first the repetition needed the reply of its command. On slow disks each command times out, so `TestShardsAreFencedAlthoughEachCommandTimesOut` failed.
+The leader now waits until it has applied the entry.
+
 **Cost.** A restore is rolled back if a shard has no leader for 10 s between the fence and its repetition.

@@ -65,6 +65,7 @@ type Host interface {
 	ListReplicas() []multiraft.ReplicaStatus
 	Changes() <-chan struct{}
 	ConfirmTerm(group base.GroupID, term uint64) error
+	GetLastIndex(group base.GroupID) uint64
 }
 
 // Store is the part of *kv.Service that a Core uses.

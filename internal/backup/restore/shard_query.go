@@ -132,7 +132,7 @@ func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest
 	for {
 		unseenCount := found.unseenCount
 		c.continueQuery(ctx, request, timeout, found, isDone)
-		if request.Action != actionFence || found.unseenCount == unseenCount || isDone(found) {
+		if request.Action != actionFence && request.Action != actionRepeatFence || found.unseenCount == unseenCount || isDone(found) {
 			return found
 		}
 	}
@@ -144,12 +144,16 @@ func (c *Coordinator) continueQuery(ctx context.Context, request ShardQueryReque
 	defer finish()
 	var mutex sync.Mutex
 	var lastNodeID base.NodeID
+	responseTimeout := callTimeout
+	if request.Action == actionRepeatFence {
+		responseTimeout = timeout // A second call would wait for an entry of its own.
+	}
 	queryNode := func(ctx context.Context, node *topology.Node) error {
 		for delay := 10 * time.Millisecond; ctx.Err() == nil; delay = min(delay*3/2, 2*retryDelay) {
 			if c.term.GetTopology().LastNodeID != lastNodeID {
 				return errors.New("a node has joined")
 			}
-			callContext, cancel := c.WithTimeout(ctx, callTimeout)
+			callContext, cancel := c.WithTimeout(ctx, responseTimeout)
 			response, err := c.Peers.ShardQuery(callContext, node.ID, request)
 			cancel()
 			mutex.Lock()
@@ -189,8 +193,8 @@ func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) 
 		response.CheckpointShards, response.IsCheckpointLater = shards, isLater && c.Member.GetTopology().ClusterVersion.Supports(base.FeatureLaterCheckpoints)
 	}
 	var mutex sync.Mutex
-	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
-		hasKeys, err := c.applyAction(request, replica)
+	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(ctx context.Context, replica multiraft.ReplicaStatus) error {
+		hasKeys, err := c.applyAction(ctx, request, replica)
 		var watches kv.ReplacedWatches
 		if request.Action == actionListWatches {
 			watches, err = c.readWatches(replica.Group, request.Epoch)
@@ -214,15 +218,14 @@ func (c *Core) listLedShards(generation base.Generation) []multiraft.ReplicaStat
 	})
 }
 
-func (c *Core) applyAction(request ShardQueryRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
+func (c *Core) applyAction(ctx context.Context, request ShardQueryRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
 	switch request.Action {
 	case actionFence:
 		return c.fenceShard(replica.Group, request.Epoch)
 	case actionUnfence:
 		return false, c.unfenceShard(replica.Group, request.Epoch)
 	case actionRepeatFence:
-		_, err := c.Store.Execute(replica.Group, kv.EncodeFenceCommand(request.Epoch))
-		return false, err
+		return false, c.repeatFence(ctx, replica, request.Epoch)
 	case actionListWatches:
 		return false, nil
 	case actionInspect, actionPing:
@@ -251,6 +254,25 @@ func (c *Core) fenceShard(group base.GroupID, epoch uint64) (hasKeys bool, err e
 		err = fmt.Errorf("fence %s: epoch %d has been superseded", group, epoch)
 	}
 	return result.Number != 0, err
+}
+
+// repeatFence returns nil once leader has committed an entry that it has appended during the call. On slow disks the
+// command times out before that.
+func (c *Core) repeatFence(ctx context.Context, leader multiraft.ReplicaStatus, epoch uint64) error {
+	group := leader.Group
+	isLeading := func() bool {
+		return slices.ContainsFunc(c.listLedShards(group.Generation()), func(replica multiraft.ReplicaStatus) bool {
+			return replica.Group == group && replica.Term == leader.Term
+		})
+	}
+	lastIndex, deadline := c.Host.GetLastIndex(group), c.GetElapsed()+fenceTimeout
+	_, err := c.Store.Execute(group, kv.EncodeFenceCommand(epoch))
+	for ; err != nil && ctx.Err() == nil && c.GetElapsed() < deadline && isLeading() && c.Host.GetLastIndex(group) > lastIndex; sleep(ctx, c, retryDelay) {
+		if appliedIndex, readErr := c.Storage.GetAppliedIndex(group); readErr == nil && appliedIndex > lastIndex && isLeading() {
+			return nil
+		}
+	}
+	return err
 }
 
 func (c *Core) readFence(group base.GroupID, epoch uint64) (isFenced, hasKeys bool, err error) {

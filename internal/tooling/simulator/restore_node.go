@@ -47,6 +47,8 @@ func (p *process) startRestoreCore() {
 
 func (n restoreNode) Changes() <-chan struct{} { return n.replicaChanges.Changes() }
 
+func (n restoreNode) GetLastIndex(group base.GroupID) uint64 { return n.core.GetLastIndex(group) }
+
 // ConfirmTerm is that of multiraft.Host. It must be called in a task.
 func (p *process) ConfirmTerm(group base.GroupID, term uint64) error {
 	isDone := false

@@ -230,6 +230,9 @@ func (c *checker) logWait(pending wait, attributes ...any) {
 }
 
 func (c *checker) admitProcess(ctx context.Context) error {
+	if c.start.isBehind || c.isAcceptedInAdvance {
+		c.loadAbandonedVersion(ctx)
+	}
 	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
 		c.HasCopiedDisk.Store(true)
 		if err := c.handleCopy(c.start.hasFinalState && !c.start.isBehind); err != nil {

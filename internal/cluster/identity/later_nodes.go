@@ -7,11 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
@@ -34,9 +31,9 @@ type laterNodeTable struct {
 	// awaitedCallers has each transport.Caller that no topology has listed within listingTimeout.
 	awaitedCallers sync.Map
 
-	// areRecordsQuiet is set once watchLaterRecords has ended, and areFenced once fenceLaterNodes has.
-	areRecordsQuiet, areFenced atomic.Bool
-	watchOnce, fenceOnce       sync.Once
+	// areRecordsQuiet is set once watchLaterRecords has ended, and hasFenceEnded once fenceLaterNodes has.
+	areRecordsQuiet, hasFenceEnded atomic.Bool
+	watchOnce, fenceOnce           sync.Once
 
 	mutex     sync.Mutex
 	callTimes map[base.NodeID]time.Time
@@ -82,44 +79,24 @@ func (c *checker) stopLaterNodes() []base.NodeID {
 	}
 	running := c.laterNodes.listRunningNodes(current)
 	recorded := filterNodes(c.recordedNodes, func(node base.NodeID) bool { return node > current.LastNodeID })
-	switch later := &c.laterNodes; {
-	case len(recorded) == 0:
+	if len(recorded) == 0 {
 		return running
-	case !later.areRecordsQuiet.Load():
-		later.watchOnce.Do(func() {
-			c.Routines.Go(func() {
-				c.watchLaterRecords(laterRecordTimeout)
-				later.areRecordsQuiet.Store(true)
-			})
+	}
+	later := &c.laterNodes
+	later.watchOnce.Do(func() {
+		c.Routines.Go(func() {
+			c.watchLaterRecords(laterRecordTimeout)
+			later.areRecordsQuiet.Store(true)
 		})
-	case isMajorityBehind && !later.areFenced.Load():
-		later.fenceOnce.Do(func() { c.Routines.Go(c.fenceLaterNodes) })
-	default:
+	})
+	needsFence := later.excludingVersion.Load() != 0
+	if needsFence {
+		later.fenceOnce.Do(func() { c.Routines.Go(func() { c.fenceLaterNodes(current) }) })
+	}
+	if later.areRecordsQuiet.Load() && (!needsFence || later.hasFenceEnded.Load()) {
 		return running
 	}
 	return mergeNodes(running, recorded)
-}
-
-// fenceLaterNodes returns once no later node has a lease, and none that returns can get one while it reaches the
-// repository. It follows watchLaterRecords, so that an accepted clone does not fence its running original.
-func (c *checker) fenceLaterNodes() {
-	// The later nodes read the fence of the disk's own scope, which the accepted peers may have left since.
-	store, warning := c.Witness.GetStore(c.diskTopology), rate.Sometimes{Interval: warningInterval}
-	for {
-		current := c.GetTopology()
-		err := store.WriteAbandonment(c.Context, c.diskTopology.Version, system.ComputeVersionAfterCopy(current), current.LastNodeID)
-		if err == nil {
-			break
-		}
-		warning.Do(func() {
-			c.Logger.Warn("cannot fence the nodes that joined after the state of this disk; repair the repository", "error", err)
-		})
-		if syncutil.Sleep(c.Context, system.RetryInterval) != nil {
-			return
-		}
-	}
-	c.watchLaterRecords(lease.ReformedFenceDuration)
-	c.laterNodes.areFenced.Store(c.Context.Err() == nil)
 }
 
 // watchLaterRecords returns once each unlisted node has recorded its stop, or has not renewed its record for timeout. A later

@@ -18,7 +18,7 @@ func ComputeVersionAfterCopy(current *topology.Topology) uint64 {
 // replaces that of a disk which was copied later than those of the system group.
 func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *topology.Topology {
 	editor := current.Edit()
-	editor.SkipVersions(ComputeVersionAfterCopy(current) - current.Version)
+	editor.SkipVersions(max(ComputeVersionAfterCopy(current), n.AbandonedVersion.Load()) - current.Version)
 	if isFork {
 		editor.SetDocument(formerRepositoriesKey, nil)
 		// Each node registers with its own addresses.

@@ -15,8 +15,8 @@ import (
 const abandonmentFormat = "%020d-0-0"
 
 // ErrAbandoned means that the fence excludes the whole history of a topology.
-var ErrAbandoned = errors.New("earlier disks were accepted in the absence of this node, which gave up its data; start it on an empty data directory, " +
-	"or, only to continue from that data, stop all nodes and run `stillpoint node accept-disk` on those that have it")
+var ErrAbandoned = errors.New("earlier disks were accepted in the absence of this node, which gave up its data; keep this data directory, " +
+	"which may hold the only copy of the later writes; to continue from it, stop all nodes and run `stillpoint node accept-disk` on those that have that data")
 
 // parseAbandonment returns zeros unless the fence v is an abandonment.
 func (v Value) parseAbandonment() (version, lastNodeID uint64) {
@@ -33,15 +33,21 @@ func (v Value) AbandonsTopology(current *topology.Topology) bool {
 	return current.Version < version && uint64(current.LastNodeID) > lastNodeID
 }
 
+// ReadAbandonedVersion returns the version of the abandonment, or 0 if the fence is none or is damaged.
+func (s Store) ReadAbandonedVersion(ctx context.Context) (uint64, error) {
+	stored, err := s.ReadValue(ctx, s.GetFenceName())
+	if errors.Is(err, base.ErrCorrupt) {
+		err = nil
+	}
+	version, _ := stored.parseAbandonment()
+	return version, err
+}
+
 // WriteAbandonment fences every topology below version that has nodes after lastNodeID. It keeps an abandonment above
 // diskVersion, because the accepted cluster may already run on a version between the two.
 func (s Store) WriteAbandonment(ctx context.Context, diskVersion, version uint64, lastNodeID base.NodeID) error {
-	stored, err := s.ReadValue(ctx, s.GetFenceName())
-	if err != nil && !errors.Is(err, base.ErrCorrupt) {
+	if storedVersion, err := s.ReadAbandonedVersion(ctx); err != nil || storedVersion > diskVersion {
 		return err
-	}
-	if storedVersion, _ := stored.parseAbandonment(); storedVersion > diskVersion {
-		return nil
 	}
 	return s.WriteValue(ctx, s.GetFenceName(), Value{Version: fmt.Sprintf(abandonmentFormat, version), Body: strconv.AppendUint(nil, uint64(lastNodeID), 10)})
 }

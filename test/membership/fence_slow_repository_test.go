@@ -87,11 +87,33 @@ func checkLeasesAfterCoordinatorKills(t *testing.T, killCount int) {
 		time.Sleep(4900 * time.Millisecond) // The first check of the successor has not ended yet.
 		c.FindCoordinator().Kill()
 	}
-	for startTime := time.Now(); time.Since(startTime) < 20*time.Second; time.Sleep(100 * time.Millisecond) {
+	expectLeases(t, c, 20*time.Second)
+}
+
+// expectLeases fails if a running node of c has no lease within duration.
+func expectLeases(t *testing.T, c *clustertest.Cluster, duration time.Duration) {
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(100 * time.Millisecond) {
 		for _, node := range c.Nodes() {
 			if node.IsRunning() && strings.Contains(fmt.Sprint(setOnNode(t, node, "key")), "neither the coordinator nor the repository") {
 				t.Fatalf("the lease of node %d ended after %v", node.ID(), time.Since(startTime))
 			}
 		}
 	}
+}
+
+// No node is marked as down, so each new coordinator begins in a whole cluster.
+func TestLeasesOutlastShortPausesOfCoordinatorsWhileTheRepositoryHangs(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ReplicaCount: 5}, "faults")
+	for _, node := range c.Nodes() {
+		c.SetFaultPoints(node, newRepositoryDelay(time.Hour))
+	}
+	for range 4 {
+		coordinator := c.FindCoordinator()
+		coordinator.Pause()
+		time.Sleep(time.Second)
+		coordinator.Resume()
+		expectLeases(t, c, 3*time.Second)
+	}
+	expectLeases(t, c, 3*time.Second)
 }

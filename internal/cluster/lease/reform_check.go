@@ -112,13 +112,11 @@ func (g *Grantor) CheckFence() error {
 	return g.GetFenceError()
 }
 
-// prepareReformChecks keeps the check of each voter recent while a node is down. If the repository hangs, a
-// further coordinator can then grant leases without another witness.Timeout.
+// prepareReformChecks keeps the check of each voter recent, which in a whole cluster takes only pings. If the repository
+// hangs, a new coordinator can then grant leases without waiting for witness.Timeout.
 func (h *Holder) prepareReformChecks() {
 	for syncutil.Sleep(h.Context, leaseRetryInterval) == nil {
-		current := h.GetTopology()
-		isVoter := current.GetShard(topology.SystemShard).FindReplica(h.GetID()) != 0
-		if isVoter && hasDownNode(current) {
+		if h.GetTopology().GetShard(topology.SystemShard).FindReplica(h.GetID()) != 0 {
 			h.startReformCheck()
 		}
 	}

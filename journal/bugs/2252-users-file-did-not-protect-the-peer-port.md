@@ -10,7 +10,7 @@
 
 **Rejected.** Refusing to start would stop every such cluster at the upgrade. A secret derived from the users file differs between nodes while a change is being copied.
 
-**Cost.** A read of `/proc/net/tcp` for each new peer connection in that configuration. Servers of one cluster under different accounts, or on a system without that file, need TLS or `--insecure`.
+**Cost.** A `sock_diag` lookup for each new peer connection in that configuration. Servers of one cluster under different accounts, or on a system without it, need TLS or `--insecure`.
 Another account can still listen at the address of a stopped node, as with every port without TLS.
 
 **Test.** auth `TestPeerPortWithUsersAndWithoutTLSAdmitsOnlyItsOwnAccount`.

@@ -68,7 +68,7 @@ func Create(ctx context.Context, client *admin.Client, options CreateOptions) (C
 }
 
 func isRefusal(err error) bool {
-	refusals := []error{admin.ErrInvalid, admin.ErrUnauthenticated, admin.ErrForbidden, admin.ErrNotFound, admin.ErrConflict}
+	refusals := []error{admin.ErrInvalid, admin.ErrUnauthenticated, admin.ErrForbidden, admin.ErrNotFound, admin.ErrConflict, admin.ErrWrongCluster}
 	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 

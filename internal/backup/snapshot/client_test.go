@@ -29,3 +29,10 @@ func TestCreateWaitsForACoordinatorThatIsSlowerThanOneCall(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestCreateDoesNotRepeatARequestForTheWrongCluster(t *testing.T) {
+	t.Parallel()
+	if err := admin.Errorf(admin.ErrWrongCluster, "the cluster has no node at a silent address"); !isRefusal(err) {
+		t.Errorf("isRefusal(%v) = false, expected true", err)
+	}
+}

@@ -112,6 +112,7 @@ func checkRollbackBesideLaterNodes(t *testing.T, hasRepository bool) {
 		if countLogSegments(t, node) == 0 {
 			t.Errorf("node %d has no log, expected it to keep its data", node.ID())
 		}
+		node.ResetID()
 	}
 	r.expectKeys("old")
 	r.writeKeys("accepted")

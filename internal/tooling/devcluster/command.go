@@ -109,19 +109,27 @@ func (c *Cluster) Run(ctx context.Context, arguments ...string) ([]byte, error) 
 	return RunCommand(ctx, c.options.Binary, c.options.Environment, arguments...)
 }
 
-// RunAdmin is Run with --admin and Options.AdminArguments appended. The list also has the nodes that have never joined,
-// so it adds --cluster if the command asks for that.
+// RunAdmin is Run with --admin and Options.AdminArguments appended. The list also has the nodes that have never joined, so it
+// repeats the command with --cluster if only their addresses were refused. A refusal of a present or former member is returned.
 func (c *Cluster) RunAdmin(ctx context.Context, arguments ...string) ([]byte, error) {
 	addresses := c.ListAdminAddresses()
 	addressList := strings.Join(addresses[:min(len(addresses), maxAdminAddressCount)], ",")
 	arguments = slices.Concat(arguments, []string{"--admin", addressList}, c.options.AdminArguments)
 	output, err := c.Run(ctx, arguments...)
 	if failure, isFailure := errors.AsType[*CommandError](err); isFailure {
-		if _, clusterID, isFound := strings.Cut(failure.Stderr, admin.UnknownAddressAdvice); isFound {
+		if refusal, clusterID, isFound := strings.Cut(failure.Stderr, admin.UnknownAddressAdvice); isFound && c.refusesOnlyNonMembers(refusal) {
 			return c.Run(ctx, append(arguments, "--cluster", strings.Fields(clusterID)[0])...)
 		}
 	}
 	return output, err
+}
+
+// refusesOnlyNonMembers reports whether no status has ever listed a node whose address refusal names as unknown.
+func (c *Cluster) refusesOnlyNonMembers(refusal string) bool {
+	_, addresses, isFound := strings.Cut(refusal, "but has no node at ")
+	return isFound && !slices.ContainsFunc(c.Nodes(), func(node *Node) bool {
+		return node.ID() != 0 && strings.Contains(addresses, "//"+node.AdminAddress+",")
+	})
 }
 
 // RunOnRepository is Run with --repository and the keys of a secured cluster appended.

@@ -44,6 +44,9 @@ type serverProcess struct {
 // ID returns the node's id in the latest Cluster.GetStatus result, or 0 if it was never listed.
 func (n *Node) ID() base.NodeID { return base.NodeID(n.id.Load()) }
 
+// ResetID makes the node count as one that has never joined, as it does for a cluster that has returned to earlier disks.
+func (n *Node) ResetID() { n.id.Store(0) }
+
 // ProcessID returns the process id of the latest run.
 func (n *Node) ProcessID() int { return n.process.Load().command.Process.Pid }
 

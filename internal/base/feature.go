@@ -53,7 +53,7 @@ const (
 	// FeatureExpiryGuards is the guard IFEXPIRESAT of a TXN.
 	FeatureExpiryGuards Feature = 5
 
-	// FeatureStartCheck is the comparison of the transactions of a restarted shard with those of the others.
+	// FeatureStartCheck is the wait of a restarted shard for the transaction checksum.
 	FeatureStartCheck Feature = 5
 
 	// FeatureSettledTotal is the computation of the transaction checksum without a barrier.

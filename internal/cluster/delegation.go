@@ -40,8 +40,13 @@ func (m *Member) SetCopyHandler(handleCopy func(isFinal bool) error) {
 // ReportStop calls [health.Reporter.ReportStop].
 func (m *Member) ReportStop() { m.reporter.ReportStop() }
 
+// SetStartCheckSource calls [health.Reporter.SetStartCheckSource].
+func (m *Member) SetStartCheckSource(awaitsStartCheck func(base.GroupID) bool) {
+	m.reporter.SetStartCheckSource(awaitsStartCheck)
+}
+
 // SetCopyMarkerSource calls [health.Reporter.SetCopyMarkerSource].
-func (m *Member) SetCopyMarkerSource(isCopyMarked func(base.GroupID) bool) {
+func (m *Member) SetCopyMarkerSource(isCopyMarked func() bool) {
 	m.reporter.SetCopyMarkerSource(isCopyMarked)
 }
 

@@ -12,19 +12,13 @@ If the terms of the listed transactions add up to the total, the list is complet
 **Cost.** An outage of those shards until the operator decides.
 
 **The rest.** Volume snapshots that look like a power loss still served until the first checksum, and the late redo then skipped a part that would overwrite a key.
-A shard whose replicas have all restarted now stays silent until its leader has compared its commits with the votes of every shard that has a leader
-(`recovery/start_check.go`). Of any two shards, the later one makes the comparison, so it needs neither all shards nor a coordinator. Only the shards of a partial
-transaction wait for the checksum and the late redo. That redo may overwrite a key on a shard that has not served since the transaction. A shard
-logs the time of each passed check, as the watermark of a coordinator that does not exist, so that a further restart does not hide that it has served.
+A shard whose replicas have all restarted now refuses clients until a checksum round (`recovery/start_check.go`). The late redo may overwrite a key on a shard that has not served
+since the transaction. A shard that serves without a round logs the time, as the watermark of a coordinator that does not exist, so that a further restart does not hide that.
+It needs cluster version 5. [Bug 2290](2290-start-comparison-stops-large-clusters.md) has the costs, and the attempt that came first.
 
-**Rejected.** Waiting for the checksum lets one shard without a majority stop all others. A timeout on that wait serves half a transaction after it. A dry run of
-the late redo needs a coordinator, and sends every shard the watermarks of all others.
-
-**Cost.** After such a restart, each node reads the evidence of the shards that it leads, and a node that does not answer adds up to 1 s. That was not measured
-on a large cluster. A replica that restarts beside a running one needs one call. It needs cluster version 5.
-
-**What the comparison cannot see.** A transaction whose evidence is over 10 minutes older than the later snapshot; two leaders that cannot reach each other; and a shard that has
-served new transactions and changed its leader before the other returns. The checksum still finds those.
+**What stays open.** A round needs a coordinator and a leader for every shard. If none starts within 5 s of a shard's election, or none ends within 15 s, the shard serves, and clients
+can read half a transaction until the first checksum. Without that timeout, one shard without a majority would stop all others after a power loss.
 
 **Tests.** `TestStartFromCopiesReportsATransactionThatItCannotComplete`, `TestVolumeSnapshotsWithoutALaterRecordGetOneRedo`, `TestCopiedShardsRefuseClientsAfterANewLoss`,
-`TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestLateRedoKeepsAWriteFromBeforeTheLastRestart`, `TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed`.
+`TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestLateRedoKeepsAWriteFromBeforeTheLastRestart`, `TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed`,
+and the expected failure `TestLimitVolumeSnapshotsServeHalfATransactionWhileAShardIsDown`.

@@ -207,33 +207,45 @@ func TestSecondLossWhileCutsArePartialGetsItsOwnRedo(t *testing.T) {
 	expectCut(t, u.Cluster, false)
 }
 
-// A shard that stays down prevents the checksum round and the redo.
-func TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum(t *testing.T) {
-	t.Parallel()
-	u := createUnalignedCopies(t, "1")
+// startVolumesExcept starts the nodes other than absent from volume snapshots that look like a power loss.
+func (u unalignedCopies) startVolumesExcept(absent *devcluster.Node, points ...fault.Point) {
 	u.deleteRecords()
 	for _, node := range u.Nodes() {
 		u.restoreVolume(node, node.DataDirectory+"-copy")
-		if node != u.unrelatedNode {
+		if node != absent {
 			u.Must(node.Start())
+			u.SetFaultPoints(node, points...)
 		}
 	}
+}
+
+// The fault point keeps the wait for the last node from timing out on a slow machine.
+func TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	u.startVolumesExcept(u.unrelatedNode, fault.Point{Name: "recovery.open_without_round", Action: fault.ActionFail})
 	client := u.NewClient()
-	expectRefusal := func() {
-		if values, err := client.Do(t.Context(), "TXN", "read", "GET", u.keys[0], "GET", u.keys[1]).Result(); err == nil {
+	clustertest.WaitUntil(t, func() error {
+		values, err := client.Do(t.Context(), "TXN", "read", "GET", u.keys[0], "GET", u.keys[1]).Result()
+		if err == nil {
 			t.Fatalf("the transaction's keys have the values %v, expected a refusal", values)
 		}
-	}
-	testkit.WaitUntil(t, "the mismatch", func() bool {
-		expectRefusal()
-		return slices.ContainsFunc(u.Nodes(), func(node *devcluster.Node) bool {
-			return strings.Contains(node.ReadLogTail(100), "restarted shards have part of a transaction")
-		})
+		if strings.Contains(err.Error(), "is completing the transactions") {
+			return nil
+		}
+		return err
 	})
-	clustertest.WaitUntil(t, func() error { return client.Set(t.Context(), u.otherKey, "1", 0).Err() })
-	expectRefusal()
+	testkit.WaitUntil(t, "three unchecked shards in the status", func() bool { return getStatus(t, u.Cluster).UncheckedShardCount >= 3 })
 	u.Must(u.unrelatedNode.Start())
 	u.expectValues("1", "1")
+}
+
+// A shard that stays down prevents the checksum round, and the others serve after a timeout.
+func TestLimitVolumeSnapshotsServeHalfATransactionWhileAShardIsDown(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	u.startVolumesExcept(u.unrelatedNode)
+	testkit.ExpectFailure(t, checkAtomicity(t, u.Cluster, u.keys...), "of the transaction's keys .* exist")
 }
 
 // expectValues waits until a read of both keys succeeds.
@@ -253,13 +265,7 @@ func (u unalignedCopies) expectValues(expected ...string) {
 func TestLateRedoKeepsAWriteFromBeforeTheLastRestart(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, "1")
-	u.deleteRecords()
-	for _, node := range u.Nodes() {
-		u.restoreVolume(node, node.DataDirectory+"-copy")
-		if node != u.laterNode {
-			u.Must(node.Start())
-		}
-	}
+	u.startVolumesExcept(u.laterNode)
 	client := u.NewClient()
 	clustertest.WaitUntil(t, func() error { return client.Set(t.Context(), u.keys[1], "later", 0).Err() })
 	killNodes(u.Cluster, 1, 2, 3, 4)
@@ -272,14 +278,7 @@ func TestLateRedoKeepsAWriteFromBeforeTheLastRestart(t *testing.T) {
 func TestLimitLateRedoStopsAnUnrelatedShard(t *testing.T) {
 	t.Parallel()
 	u := createUnalignedCopies(t, "1")
-	u.deleteRecords()
-	for _, node := range u.Nodes() {
-		u.restoreVolume(node, node.DataDirectory+"-copy")
-		if node != u.laterNode {
-			u.Must(node.Start())
-			u.SetFaultPoints(node, fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
-		}
-	}
+	u.startVolumesExcept(u.laterNode, fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
 	client := u.NewClient()
 	clustertest.WaitUntil(t, func() error { return client.Set(t.Context(), u.otherKey, "1", 0).Err() })
 	u.Must(u.laterNode.Start())

@@ -96,7 +96,14 @@ func (s *Service) computeTotalWithBackoff(ctx context.Context, coordinator *clus
 			return 0, err
 		}
 	}
+	s.isRoundRunning.Store(true)
+	startTime := time.Now()
 	total, err := s.computeTotal(ctx, generation)
+	if err == nil {
+		s.lastRound.Store(&roundResult{startTime, generation, total})
+	}
+	s.isRoundRunning.Store(false)
+	s.roundEnds.Notify()
 	if err == nil || errors.Is(err, errSuperseded) {
 		s.roundFailure.Store(nil)
 		return total, err

@@ -85,21 +85,8 @@ func (m *CopyMarker) IsRedoPending(group base.GroupID) bool {
 	return m.IsSet() || m.getTopology().IsRedoPending(group)
 }
 
-// IsSilent is kv.Config.IsRedoPending. It adds the shards whose start check has not ended.
-func (m *CopyMarker) IsSilent(group base.GroupID) bool {
-	return m.gate.isClosed(group) || m.IsRedoPending(group)
-}
-
-// IsUnreported reports whether group takes no part in cuts, checksum rounds and moves yet. One whose start check has
-// failed or found a mismatch does, because the checksum decides for it.
-func (m *CopyMarker) IsUnreported(group base.GroupID) bool {
-	return m.gate.getStates()[group] == checkPending || m.IsSet()
-}
-
-// IsExcludedFromCuts is IsUnreported or IsRedoPending.
-func (m *CopyMarker) IsExcludedFromCuts(group base.GroupID) bool {
-	return m.IsUnreported(group) || m.IsRedoPending(group)
-}
+// AwaitsStartCheck reports whether group refuses clients until a checksum round after the start of this node.
+func (m *CopyMarker) AwaitsStartCheck(group base.GroupID) bool { return m.gate.isClosed(group) }
 
 // CheckClientAccess is kv.Config.CheckClientAccess. After its redo, a shard that refuses clients still decides
 // transactions and takes part in cuts.

@@ -94,7 +94,7 @@ func wouldOverwrite(records record.Getter, shard base.ShardID, writeSet []byte) 
 }
 
 // permitOverwrites clears attemptState.WouldOverwrite on a shard that has not served since the start of its node, unless
-// votes shows that it has passed an earlier start check after the attempt.
+// votes shows that an earlier start check has let it serve without a round after the attempt.
 func permitOverwrites(states []attemptState, attempts []loggedAttempt, votes kv.Votes) {
 	for index, attempt := range attempts {
 		if set, err := record.DecodeWriteSet(attempt.WriteSet); err == nil && set.TimeMicros/1000 > int64(votes.Watermarks[openTimeCoordinator])+clockMargin.Milliseconds() {

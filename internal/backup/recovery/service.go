@@ -89,6 +89,10 @@ type Service struct {
 	isCheckRequested atomic.Bool
 	checkRequests    syncutil.Notifier
 	roundFailure     atomic.Pointer[roundFailure]
+	// lastRound, isRoundRunning and roundEnds tell the start checks about the rounds of this node as the coordinator.
+	lastRound      atomic.Pointer[roundResult]
+	isRoundRunning atomic.Bool
+	roundEnds      syncutil.Notifier
 	// unsignedRecipients is set by checkUnsignedRecipients, until the settings are adopted.
 	unsignedRecipients atomic.Pointer[unsignedRecipients]
 	// needsRedoDelay is set by delayRedo.

@@ -47,7 +47,7 @@ func (s *Service) handleSumRequest(_ context.Context, request sumRequest) ([]sha
 		return nil, err
 	}
 	sums, errs := syncutil.CallConcurrently(request.Groups, func(group base.GroupID) (sum shardSum, err error) {
-		if s.CopyMarker.IsExcludedFromCuts(group) {
+		if s.CopyMarker.IsRedoPending(group) {
 			return sum, kv.ErrRedoPending
 		}
 		// An empty command confirms the leadership, and applies the whole log.

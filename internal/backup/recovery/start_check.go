@@ -3,328 +3,188 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
-	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// Volume snapshots of different instants look like a power loss. So a shard whose replicas have all restarted stays silent
-// until its leader has compared its commits with those of every other shard that has a leader. Of any two shards, the later
-// one makes that comparison, which therefore needs neither all shards nor a coordinator. A mismatch waits for the checksum.
+// Volume snapshots of different instants look like a power loss. So a shard whose replicas have all restarted refuses clients
+// until a checksum round shows no new loss. All nodes share that round, and none reads evidence for it. A round needs every
+// shard, so the wait has a timeout: one shard without a majority must not stop the others.
 
 const (
-	// comparisonTimeout doubles each time that it has passed.
-	comparisonTimeout = 5 * time.Second
-	startRetryDelay   = 20 * time.Millisecond
-	// peerQueryInterval is how often a follower asks whether its shard has been checked.
-	peerQueryInterval = time.Second
-	// openTimeCoordinator is no node. Its watermark is the Unix time in milliseconds at which the shard last passed a start check.
+	// roundStartTimeout is how long a leader waits while no round runs, and roundEndTimeout how long it waits at most.
+	// Neither applies once a round has shown a new loss.
+	roundStartTimeout = 5 * time.Second
+	roundEndTimeout   = checksumTimeout + roundStartTimeout
+	// openTimeCoordinator is no node. Its watermark is the Unix time in milliseconds at which the shard last began to serve without a round.
 	openTimeCoordinator base.NodeID = math.MaxUint32
 )
 
-// These need base.FeatureStartCheck.
-var (
-	startStateMethod = transport.Method[startStateRequest, startState]{Name: "recovery.get_start_state"}
-	comparisonMethod = transport.Method[comparisonRequest, comparison]{Name: "recovery.compare_commits"}
-	// totalCheckMethod asks the coordinator whether the transaction checksum has its recorded total. If not, a late redo follows.
-	totalCheckMethod = transport.Method[totalCheckRequest, bool]{Name: "recovery.check_total"}
-)
-
-type startStateRequest struct{ NeedsVotes bool }
-
-type totalCheckRequest struct {
-	Generation base.Generation
-	// HasMismatch asks for the late redo also if no total can be computed, which the grants of a silent shard can prevent.
-	HasMismatch bool
-}
-
-// startState describes the replicas of one node.
-type startState struct {
-	CheckedGroups []base.GroupID
-	// Votes has the shards that the node leads, other than those that await a redo.
-	Votes []shardVotes
-}
+// openGroupsMethod returns those groups of the request whose replica on the receiver needs no start check. It needs base.FeatureStartCheck.
+var openGroupsMethod = transport.Method[[]base.GroupID, []base.GroupID]{Name: "recovery.list_open_groups"}
 
 // RegisterStartCheck closes the shards of a restarted node. Call it before replication starts.
 func (s *Service) RegisterStartCheck() {
-	system.HandleFromMember(s.Transport, startStateMethod, s.handleStartStateRequest)
-	system.HandleFromMember(s.Transport, comparisonMethod, (&comparisonCache{compare: s.compareCommits}).handleRequest)
-	system.HandleFromMember(s.Transport, totalCheckMethod, s.handleTotalCheck)
+	system.HandleFromMember(s.Transport, openGroupsMethod, s.handleOpenGroupsRequest)
+	system.HandleFromMember(s.Transport, verdictMethod, s.handleVerdictRequest)
 	system.HandleFromMember(s.Transport, sumMethod, s.handleSumRequest)
 	if current := s.Member.GetTopology(); s.IsRestarted && current.ClusterVersion.Supports(base.FeatureStartCheck) && current.GetShardCount() > 1 {
-		s.CopyMarker.gate.setState(s.listLocalGroups(current), checkPending)
+		var groups []base.GroupID
+		for _, shard := range s.listLocalShards(current) {
+			groups = append(groups, current.GetGroupID(shard))
+		}
+		s.CopyMarker.gate.closeGroups(groups, current)
 	}
 }
 
-func (s *Service) listLocalGroups(current *topology.Topology) (groups []base.GroupID) {
-	for _, shard := range s.listLocalShards(current) {
-		groups = append(groups, current.GetGroupID(shard))
-	}
-	return groups
+func (s *Service) handleOpenGroupsRequest(_ context.Context, groups []base.GroupID) ([]base.GroupID, error) {
+	return slices.DeleteFunc(groups, func(group base.GroupID) bool {
+		isClosed := s.CopyMarker.gate.isClosed(group) // It is cleared after the topology has changed.
+		return isClosed || s.CopyMarker.IsRedoPending(group) || !s.hasLocalReplica(s.Member.GetTopology(), group)
+	}), nil
 }
 
-// isComparable reports whether this node leads group, and no redo is to change it.
-func (s *Service) isComparable(group base.GroupID) bool {
-	_, isServing := s.Host.GetServingTerm(group)
-	return isServing && !s.CopyMarker.IsRedoPending(group)
-}
-
-func (s *Service) readShardVotes(group base.GroupID) (votes shardVotes, err error) {
-	votes.Group, votes.IsUnchecked = group, s.CopyMarker.gate.isClosed(group)
-	err = s.readShard(group, func(records record.Scanner) (err error) {
-		startSlot, _ := base.GetSlotRange(group.Shard(), s.getShardCount())
-		votes.Votes, err = kv.ReadVotes(records, startSlot)
-		return err
-	})
-	return votes, err
-}
-
-func (s *Service) handleStartStateRequest(_ context.Context, request startStateRequest) (state startState, err error) {
-	gate := &s.CopyMarker.gate
-	for _, group := range s.listLocalGroups(s.Member.GetTopology()) {
-		if !gate.isClosed(group) && !s.CopyMarker.IsRedoPending(group) {
-			state.CheckedGroups = append(state.CheckedGroups, group)
-		}
-		if !request.NeedsVotes || !s.isComparable(group) {
-			continue
-		}
-		if stored, isStored := gate.startVotes.Load(group); isStored {
-			state.Votes = append(state.Votes, stored.(shardVotes))
-		} else if votes, err := s.readShardVotes(group); err == nil { // A damaged replica is about to halt.
-			state.Votes = append(state.Votes, votes)
-		}
-	}
-	return state, nil
-}
-
-// RunStartCheck returns once no local shard awaits that check, or ctx ends.
-func (s *Service) RunStartCheck(ctx context.Context) {
-	check := startCheck{Service: s, gate: &s.CopyMarker.gate, lastNodeID: s.Member.GetTopology().LastNodeID, timeout: comparisonTimeout}
-	for ctx.Err() == nil && len(check.gate.getStates()) > 0 {
-		hostChanged, topologyChanged := s.Host.Changes(), s.Member.Changes()
-		delay := check.runStep(ctx)
-		select {
-		case <-hostChanged:
-		case <-topologyChanged:
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-		_ = syncutil.Sleep(ctx, startRetryDelay/10)
-	}
+func (s *Service) hasLocalReplica(current *topology.Topology, group base.GroupID) bool {
+	return current.HasGroup(group) && slices.Contains(listReplicaNodes(current, group.Shard()), s.Member.GetID())
 }
 
 // startCheck is the state of RunStartCheck.
 type startCheck struct {
 	*Service
 	gate *startGate
-	// lastNodeID is that of the topology at the start. A node that has joined since then has not seen a later state.
-	lastNodeID base.NodeID
-	timeout    time.Duration
-	// queryTime is when the peers were last asked, and failureTime when the comparisons began to fail.
-	queryTime, failureTime time.Time
+	// electionTimes has the time at which this node was first seen to lead each closed group.
+	electionTimes map[base.GroupID]time.Time
+	// queryTime is when the peers were last asked about all closed groups.
+	queryTime time.Time
+	// lastVerdict stays verdictMismatch until a round matches.
+	lastVerdict verdict
+	// leadsClosedGroup omits the groups that this step has asked the peers about for the first time as their leader.
+	leadsClosedGroup bool
 }
 
-func (c *startCheck) setState(groups []base.GroupID, state checkState) {
-	if len(groups) > 0 {
-		c.gate.setState(groups, state)
-		c.Member.NotifyWatchers() // The node's next report lists these shards.
+// RunStartCheck returns once no local shard awaits that check, or ctx ends.
+func (s *Service) RunStartCheck(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := startCheck{Service: s, gate: &s.CopyMarker.gate, electionTimes: make(map[base.GroupID]time.Time)}
+	startTime, responses, isPolling := time.Now(), make(chan verdictResponse, 1), false
+	for ctx.Err() == nil && len(c.gate.listClosed()) > 0 {
+		hostChanged, topologyChanged, gateChanged := s.Host.Changes(), s.Member.Changes(), c.gate.changes.Changes()
+		c.runStep(ctx)
+		if !isPolling && (c.leadsClosedGroup || time.Since(startTime) >= time.Second) {
+			isPolling = true
+			go func(needsRound bool) { responses <- s.pollVerdict(ctx, startTime, needsRound) }(c.leadsClosedGroup)
+		}
+		select {
+		case response := <-responses:
+			isPolling = false
+			c.applyResponse(response)
+		case <-hostChanged:
+		case <-topologyChanged:
+		case <-gateChanged:
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+		}
 	}
 }
 
-// runStep returns the longest delay until the next one.
-func (c *startCheck) runStep(ctx context.Context) time.Duration {
+func (c *startCheck) applyResponse(response verdictResponse) {
+	switch {
+	case response.Verdict == verdictMatch:
+		c.endCheck(c.gate.listClosed())
+	case c.lastVerdict != verdictMismatch:
+		c.lastVerdict = response.Verdict
+	}
+}
+
+func (s *Service) endCheck(groups []base.GroupID) {
+	if s.CopyMarker.gate.openGroups(groups) {
+		s.Member.NotifyWatchers() // The node's next report shows that.
+	}
+}
+
+func (c *startCheck) runStep(ctx context.Context) {
 	current := c.Member.GetTopology()
-	c.setState(c.gate.handOverGroups(current, c.listLocalShards(current)), checkEnded)
-	listUncompared := func() []base.GroupID {
-		return c.gate.listClosed(func(group base.GroupID, state checkState) bool {
-			return state != checkMismatched && c.isComparable(group)
-		})
+	timeout := roundStartTimeout
+	if c.lastVerdict == verdictRunning {
+		timeout = roundEndTimeout
 	}
-	if len(listUncompared()) > 0 || time.Since(c.queryTime) >= peerQueryInterval {
-		c.queryTime = time.Now()
-		// The nodes are asked after the election, so that a leader which is missed makes its own comparison later.
-		led := listUncompared()
-		nodes := c.queryNodes(ctx, current, len(led) > 0)
-		if led = slices.DeleteFunc(led, func(group base.GroupID) bool { return !c.gate.isClosed(group) }); len(led) > 0 {
-			c.recordResult(ctx, led, c.compareGroups(ctx, current, nodes, led))
-		}
-	}
-	if unresolved := c.gate.listClosed(func(group base.GroupID, state checkState) bool { return state != checkPending && c.isComparable(group) }); len(unresolved) > 0 {
-		c.checkTotal(ctx, current.Generation, unresolved)
-	}
-	return pollInterval
-}
-
-// recordResult repeats a failed comparison for c.timeout before it lets the checksum decide.
-func (c *startCheck) recordResult(ctx context.Context, groups []base.GroupID, err error) {
-	if err == nil {
-		c.failureTime = time.Time{}
-		return
-	}
-	if c.failureTime = cmp.Or(c.failureTime, c.queryTime); time.Since(c.failureTime) >= c.timeout && ctx.Err() == nil {
-		c.Logger.Warn("restarted shards do not serve until their transactions are compared with those of the others", "error", err)
-		c.setState(slices.DeleteFunc(groups, func(group base.GroupID) bool { return c.gate.getStates()[group] != checkPending }), checkFailed)
-		c.timeout, c.failureTime = min(2*c.timeout, time.Hour), time.Time{}
-	}
-	_ = syncutil.Sleep(ctx, startRetryDelay)
-}
-
-// queryNodes opens each shard that another replica has checked, or that has kept running. It returns the nodes that
-// have answered, among all nodes if needsAllNodes, and otherwise among those of the closed shards.
-func (c *startCheck) queryNodes(ctx context.Context, current *topology.Topology, needsAllNodes bool) (responders []base.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
-	defer cancel()
-	var nodes []base.NodeID
-	for shard := range current.Shards {
-		if needsAllNodes || c.gate.isClosed(current.GetGroupID(shard)) {
-			nodes = append(nodes, listReplicaNodes(current, shard)...)
-		}
-	}
-	var mutex sync.Mutex
-	_, _ = syncutil.CallConcurrently(slices.Compact(slices.Sorted(slices.Values(nodes))), func(node base.NodeID) (struct{}, error) {
-		state, err := startStateMethod.Call(ctx, c.Transport, node, startStateRequest{})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err == nil {
-			responders = append(responders, node)
-		}
-		if err == nil && node <= c.lastNodeID {
-			c.setState(slices.DeleteFunc(state.CheckedGroups, func(group base.GroupID) bool { return !c.gate.isClosed(group) }), checkEnded)
-		}
-		return struct{}{}, err
-	})
-	return slices.Sorted(slices.Values(responders))
-}
-
-// compareGroups opens those of groups that agree with all shards that nodes lead.
-func (c *startCheck) compareGroups(ctx context.Context, current *topology.Topology, nodes []base.NodeID, groups []base.GroupID) error {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	results, errs := syncutil.CallConcurrently(nodes, func(node base.NodeID) (comparison, error) {
-		return comparisonMethod.Call(ctx, c.Transport, node, comparisonRequest{current.Generation, nodes, c.timeout})
-	})
-	ownIndex := slices.Index(nodes, c.Member.GetID())
-	if err := cmp.Or(errs...); err != nil || ownIndex < 0 || results[ownIndex].HasSilentNode {
-		return cmp.Or(err, errors.New("this node has not read the votes of all nodes that answer"))
-	}
-	var matched, mismatched []base.GroupID
-	var omissionErr error
-	for _, group := range groups {
+	var ended, elected, expired []base.GroupID
+	c.leadsClosedGroup = false
+	for _, group := range c.gate.listClosed() {
+		_, isServing := c.Host.GetServingTerm(group)
+		electionTime, wasElected := c.electionTimes[group]
 		switch {
-		case slices.ContainsFunc(results, func(result comparison) bool { return slices.Contains(result.MismatchedShards, group.Shard()) }):
-			mismatched = append(mismatched, group)
-		case slices.ContainsFunc(results, func(result comparison) bool { return result.Leaders[group.Shard()] != c.Member.GetID() }):
-			omissionErr = fmt.Errorf("a node has not compared shard %d", group.Shard())
+		case current.IsRedoPending(group):
+			c.gate.redoEpochs.Store(group, current.GetPendingRedo().Epoch)
+			ended = append(ended, group)
+		case !c.hasLocalReplica(current, group):
+			ended = append(ended, group)
+		case !isServing || c.CopyMarker.IsSet():
+		case !wasElected:
+			c.electionTimes[group], elected = time.Now(), append(elected, group)
+		case time.Since(electionTime) >= timeout && c.lastVerdict != verdictMismatch:
+			expired = append(expired, group)
 		default:
-			matched = append(matched, group)
+			c.leadsClosedGroup = true
 		}
 	}
-	if c.setState(mismatched, checkMismatched); len(mismatched) > 0 {
-		c.Logger.Error("restarted shards have part of a transaction, as after volume snapshots of different instants; they serve after a redo, which needs a leader for every shard", "groups", mismatched)
+	c.endCheck(ended)
+	// The interval keeps the rate of these calls in the whole cluster independent of its size.
+	if time.Since(c.queryTime) >= system.ScaleInterval(pollInterval, 20*time.Millisecond, len(current.Nodes)) {
+		c.queryTime, elected = time.Now(), c.gate.listClosed()
 	}
-	return cmp.Or(c.openGroups(matched), omissionErr)
+	c.queryPeers(ctx, elected)
+	if len(expired) > 0 && fault.Inject("recovery.open_without_round") == nil {
+		c.openWithoutRound(expired)
+	}
 }
 
-// openGroups first logs the time in each of groups, which tells a late redo that it may have served since.
-func (c *startCheck) openGroups(groups []base.GroupID) error {
+// queryPeers opens, in the background, those of groups that another replica has opened or never closed. It asks only the
+// replicas from before the start, because a new one says nothing about the state that it has received.
+func (c *startCheck) queryPeers(ctx context.Context, groups []base.GroupID) {
+	groupsByNode := make(map[base.NodeID][]base.GroupID)
+	for _, group := range groups {
+		for _, node := range listReplicaNodes(c.gate.startTopology, group.Shard()) {
+			groupsByNode[node] = append(groupsByNode[node], group)
+		}
+	}
+	delete(groupsByNode, c.Member.GetID())
+	for _, node := range slices.Sorted(maps.Keys(groupsByNode)) {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
+			defer cancel()
+			if open, err := openGroupsMethod.Call(ctx, c.Transport, node, groupsByNode[node]); err == nil {
+				c.endCheck(open)
+			}
+		}()
+	}
+}
+
+// openWithoutRound first logs the time in each of groups, which tells a late redo that it may have served since.
+func (c *startCheck) openWithoutRound(groups []base.GroupID) {
 	_, errs := syncutil.CallConcurrently(groups, func(group base.GroupID) (struct{}, error) {
 		openMillis := c.Store.EstimateTimeMillis(group)
 		step := kv.RedoStep{Kind: kv.RedoSeal, Key: kv.AttemptKey{Coordinator: openTimeCoordinator, Sequence: uint64(openMillis)}}
-		if _, err := c.executeCommand(group, kv.EncodeRedoCommand([]kv.RedoStep{step})); err != nil || openMillis == 0 {
-			return struct{}{}, cmp.Or(err, fmt.Errorf("this node has not led shard %d throughout", group.Shard()))
-		}
-		votes, err := c.readShardVotes(group)
-		if votes.IsUnchecked, votes.OpenMillis = false, openMillis; err == nil {
-			c.gate.startVotes.Store(group, votes)
+		_, err := c.executeCommand(group, kv.EncodeRedoCommand([]kv.RedoStep{step}))
+		if err == nil && openMillis != 0 {
+			c.endCheck([]base.GroupID{group})
 		}
 		return struct{}{}, err
 	})
-	var opened []base.GroupID
-	for index, group := range groups {
-		if errs[index] == nil {
-			opened = append(opened, group)
-		}
+	if cmp.Or(errs...) == nil {
+		c.Logger.Warn("restarted shards serve before the transaction checksum, which needs a coordinator and a leader for every shard", "groups", groups)
 	}
-	c.setState(opened, checkEnded)
-	return cmp.Or(errs...)
-}
-
-// checkTotal opens groups if the checksum shows no new loss.
-func (c *startCheck) checkTotal(ctx context.Context, generation base.Generation, groups []base.GroupID) {
-	ctx, cancel := context.WithTimeout(ctx, 2*checksumTimeout)
-	defer cancel()
-	topologyChanged, hostChanged := c.Member.Changes(), c.Host.Changes()
-	go func() { // Another shard, or the redo, may need the next step.
-		defer cancel()
-		for hasNewWork := false; !hasNewWork && ctx.Err() == nil; {
-			select {
-			case <-topologyChanged:
-			case <-hostChanged:
-			case <-ctx.Done():
-			}
-			topologyChanged, hostChanged = c.Member.Changes(), c.Host.Changes()
-			hasNewWork = len(c.gate.listClosed(func(group base.GroupID, state checkState) bool {
-				return c.CopyMarker.IsRedoPending(group) || state == checkPending && c.isComparable(group)
-			})) > 0
-		}
-	}()
-	request := totalCheckRequest{generation, slices.ContainsFunc(groups, func(group base.GroupID) bool { return c.gate.getStates()[group] == checkMismatched })}
-	var isRecordedTotal bool
-	if err := c.Member.CallCoordinator(ctx, func(ctx context.Context, node base.NodeID) (err error) {
-		isRecordedTotal, err = totalCheckMethod.Call(ctx, c.Transport, node, request)
-		return err
-	}); err == nil && isRecordedTotal {
-		_ = c.openGroups(groups) // The next step repeats that.
-	} else {
-		_ = syncutil.Sleep(ctx, peerQueryInterval)
-	}
-}
-
-func (s *Service) handleTotalCheck(ctx context.Context, request totalCheckRequest) (bool, error) {
-	coordinator := s.Member.GetCoordinator()
-	if coordinator == nil {
-		return false, system.ErrNotCoordinator
-	}
-	if failure := s.roundFailure.Load(); failure != nil && time.Now().Before(failure.retryTime) || slices.Contains(slices.Collect(maps.Values(listLeaders(coordinator))), 0) {
-		return false, nil
-	}
-	// The round outlasts a caller that gives up, which would count as a failure.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*checksumTimeout)
-	defer cancel()
-	if len(coordinator.GetTopology().GetPendingRedo().Shards) > 0 {
-		return false, nil
-	}
-	report, err := loadReport(coordinator)
-	if err != nil {
-		return false, err
-	}
-	total, err := s.computeTotalWithBackoff(ctx, coordinator, request.Generation)
-	if err != nil && request.HasMismatch {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		current := coordinator.GetTopology()
-		if current.Generation == request.Generation && !current.IsReplacing && !report.isPending() && checkReportUnchanged(coordinator, report) == nil {
-			defer s.changes.Notify()
-			return false, s.scheduleLateRedo(coordinator, report)
-		}
-	}
-	recorded, _ := getRecordedTotal(coordinator.GetTopology())
-	if err == nil && total != recorded {
-		s.requestCheck()
-	}
-	return err == nil && total == recorded, err
 }
 
 func (s *Service) wasClosedUntilRedo(group base.GroupID, epoch uint64) bool {

@@ -7,79 +7,62 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// checkState is the progress of the start check of one shard.
-type checkState uint8
-
-const (
-	// checkEnded is also the state of every shard that needs no check.
-	checkEnded checkState = iota
-	checkPending
-	// checkFailed means that the comparison has not ended in time. It is repeated, and the checksum can replace it.
-	checkFailed
-	// checkMismatched means that the shard has part of a transaction that is partial.
-	checkMismatched
-)
-
-// startGate has the shards of a restarted node that stay silent until their start check has ended.
+// startGate has the shards of a restarted node that refuse clients until their start check has ended.
 type startGate struct {
-	// states is nil or immutable, because every request reads it. Only Service.RunStartCheck replaces it.
-	states atomic.Pointer[map[base.GroupID]checkState]
-	// startVotes maps each group that this node has opened as its leader to its shardVotes of that time.
-	startVotes sync.Map
-	// redoEpochs maps each mismatched group that a redo has taken over to the epoch of that redo.
+	// closed is nil or immutable, because every request reads it. mutex serializes its replacements, of which changes is notified.
+	closed  atomic.Pointer[map[base.GroupID]bool]
+	mutex   sync.Mutex
+	changes syncutil.Notifier
+	// startTopology is the topology in which the groups were closed.
+	startTopology *topology.Topology
+	// redoEpochs maps each closed group that a redo has taken over to the epoch of that redo.
 	redoEpochs sync.Map
 }
 
-func (g *startGate) getStates() map[base.GroupID]checkState {
-	if states := g.states.Load(); states != nil {
-		return *states
+func (g *startGate) getClosed() map[base.GroupID]bool {
+	if closed := g.closed.Load(); closed != nil {
+		return *closed
 	}
 	return nil
 }
 
-func (g *startGate) setState(groups []base.GroupID, state checkState) {
-	states := make(map[base.GroupID]checkState)
-	maps.Copy(states, g.getStates())
+// closeGroups must precede the start of replication.
+func (g *startGate) closeGroups(groups []base.GroupID, current *topology.Topology) {
+	closed := make(map[base.GroupID]bool)
 	for _, group := range groups {
-		if states[group] = state; state == checkEnded {
-			delete(states, group)
-		}
+		closed[group] = true
 	}
-	g.states.Store(&states)
+	g.startTopology = current
+	g.closed.Store(&closed)
 }
 
-func (g *startGate) isClosed(group base.GroupID) bool { return g.getStates()[group] != checkEnded }
-
-// listClosed returns the sorted groups for which isSelected holds.
-func (g *startGate) listClosed(isSelected func(base.GroupID, checkState) bool) (groups []base.GroupID) {
-	for group, state := range g.getStates() {
-		if isSelected(group, state) {
-			groups = append(groups, group)
-		}
+// openGroups reports whether one of groups was closed.
+func (g *startGate) openGroups(groups []base.GroupID) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !slices.ContainsFunc(groups, g.isClosed) {
+		return false
 	}
-	slices.Sort(groups)
-	return groups
+	closed := maps.Clone(g.getClosed())
+	for _, group := range groups {
+		delete(closed, group)
+	}
+	g.closed.Store(&closed)
+	g.changes.Notify()
+	return true
 }
 
-// handOverGroups returns the closed groups that await a redo in current, or are not among its localShards. It updates redoEpochs.
-func (g *startGate) handOverGroups(current *topology.Topology, localShards []base.ShardID) []base.GroupID {
-	ended := g.listClosed(func(group base.GroupID, _ checkState) bool {
-		return current.IsRedoPending(group) || !current.HasGroup(group) || !slices.Contains(localShards, group.Shard())
-	})
-	for _, group := range ended {
-		if g.getStates()[group] == checkMismatched {
-			g.redoEpochs.Store(group, current.GetPendingRedo().Epoch)
-		}
-	}
-	return ended
-}
+func (g *startGate) isClosed(group base.GroupID) bool { return g.getClosed()[group] }
 
-// wasClosedUntilRedo reports whether group has been silent from the start of this node to the redo with epoch.
+func (g *startGate) listClosed() []base.GroupID { return slices.Sorted(maps.Keys(g.getClosed())) }
+
+// wasClosedUntilRedo reports whether group has refused clients from the start of this node to the redo with epoch.
 func (g *startGate) wasClosedUntilRedo(group base.GroupID, epoch uint64) bool {
-	if g.getStates()[group] == checkMismatched {
+	if g.isClosed(group) {
 		return true
 	}
 	stored, _ := g.redoEpochs.Load(group)

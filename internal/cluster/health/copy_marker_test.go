@@ -18,7 +18,7 @@ func TestNodeWithACopyMarkerReportsNoLeadershipOfAShard(t *testing.T) {
 	replicas := []multiraft.ReplicaStatus{{Group: base.SystemGroup, Term: 1, IsServing: true}, {Group: current.GetGroupID(1), Term: 1, IsServing: true}}
 	for isCopyMarked, expectedLeader := range map[bool]base.NodeID{true: 0, false: 1} {
 		var reporter Reporter
-		reporter.SetCopyMarkerSource(func(base.GroupID) bool { return isCopyMarked })
+		reporter.SetCopyMarkerSource(func() bool { return isCopyMarked })
 		observed := NewObservations(current, 1, time.Time{})
 		observed.AddLeaderships(current, 1, reporter.listServedGroups(current, replicas))
 		if systemLeader, shardLeader := observed.Leaderships[topology.SystemShard].Node, observed.Leaderships[1].Node; systemLeader != 1 || shardLeader != expectedLeader {

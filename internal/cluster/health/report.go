@@ -59,6 +59,8 @@ type GroupReport struct {
 	LaggingVoters []base.NodeID `json:",omitempty"`
 	// ReachedVersion is the version of the shard's placement if the group has reached it, else 0.
 	ReachedVersion uint64 `json:",omitempty"`
+	// AwaitsStartCheck means that the shard refuses clients until a checksum round. It needs base.FeatureStartCheck.
+	AwaitsStartCheck bool `json:",omitempty"`
 }
 
 // NodeHealth lists the problems of a running node. It is zero if there are none.
@@ -120,7 +122,9 @@ type Reporter struct {
 	scheduler   schedulerSampler
 	isStopping  atomic.Bool
 	// isCopyMarked is the argument of SetCopyMarkerSource.
-	isCopyMarked func(base.GroupID) bool
+	isCopyMarked func() bool
+	// awaitsStartCheck is the argument of SetStartCheckSource.
+	awaitsStartCheck func(base.GroupID) bool
 	// received holds the reports of this node's last term as coordinator.
 	received *receivedReports
 }
@@ -137,17 +141,23 @@ func (r *Reporter) ReportStop() {
 	r.NotifyWatchers()
 }
 
-// SetCopyMarkerSource sets the function that reports whether this node's recovery.CopyMarker withholds a shard. Call it before SendReports.
-func (r *Reporter) SetCopyMarkerSource(isCopyMarked func(base.GroupID) bool) {
-	r.isCopyMarked = isCopyMarked
+// SetCopyMarkerSource sets the function that reports whether this node has a recovery.CopyMarker. Call it before SendReports.
+func (r *Reporter) SetCopyMarkerSource(isCopyMarked func() bool) { r.isCopyMarked = isCopyMarked }
+
+// SetStartCheckSource sets the source of GroupReport.AwaitsStartCheck. Call it before SendReports.
+func (r *Reporter) SetStartCheckSource(awaitsStartCheck func(base.GroupID) bool) {
+	r.awaitsStartCheck = awaitsStartCheck
 }
 
-// listServedGroups is ListGroupReports, without the shards that the copy marker of this node withholds. They do not serve then,
+// listServedGroups is ListGroupReports, without the shards while this node has a copy marker. They do not serve then,
 // and must not move: a new replica on a node without a marker would serve before the redo is scheduled.
 func (r *Reporter) listServedGroups(current *topology.Topology, replicas []multiraft.ReplicaStatus) []GroupReport {
 	reports := ListGroupReports(current, replicas)
-	if r.isCopyMarked != nil {
-		return slices.DeleteFunc(reports, func(report GroupReport) bool { return report.Group != base.SystemGroup && r.isCopyMarked(report.Group) })
+	if r.isCopyMarked != nil && r.isCopyMarked() {
+		return slices.DeleteFunc(reports, func(report GroupReport) bool { return report.Group != base.SystemGroup })
+	}
+	for index, report := range reports {
+		reports[index].AwaitsStartCheck = r.awaitsStartCheck != nil && r.awaitsStartCheck(report.Group)
 	}
 	return reports
 }

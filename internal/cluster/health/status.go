@@ -39,7 +39,7 @@ type Status struct {
 	// HasPartialTransactions is set while cuts are PARTIAL. RefusingShardCount counts the shards that refuse clients for that reason.
 	HasPartialTransactions bool `json:"has_partial_transactions"`
 	RefusingShardCount     int  `json:"refusing_shard_count"`
-	// UncheckedShardCount counts the shards that refuse clients until a redo and its checksum round have ended.
+	// UncheckedShardCount counts the shards that refuse clients until the checksum round after a redo or a restart has ended.
 	UncheckedShardCount int `json:"unchecked_shard_count"`
 	// UnderReplicatedShardCount counts shards that lack a voter, or have one that cannot take writes.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
@@ -140,6 +140,7 @@ type ShardStatus struct {
 	// HomeNodes is set while load has displaced the shard from them. The first is its leader.
 	HomeNodes []base.NodeID `json:"home_nodes,omitempty"`
 	ShardUsage
+	awaitsStartCheck bool
 }
 
 // GetStatus summarizes the topology and the nodes' reports. It makes no call.
@@ -257,10 +258,10 @@ func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes
 	if isUnderReplicated(current, shard) {
 		s.UnderReplicatedShardCount++
 	}
-	if group := current.GetGroupID(shard.ID); current.IsRedoPending(group) || current.IsUnchecked(group) {
+	if group := current.GetGroupID(shard.ID); current.IsRedoPending(group) || current.IsUnchecked(group) || shard.awaitsStartCheck {
 		s.UncheckedShardCount++
 	}
-	if shard.Leader == 0 {
+	if shard.Leader == 0 || shard.awaitsStartCheck {
 		s.UnavailableShardCount++
 	} else if chosen := placement.ChooseLeader(current, shard.ID, shard.Leader); chosen != 0 && chosen != shard.Leader {
 		s.MisplacedLeaderCount++
@@ -297,6 +298,7 @@ func (m *Monitor) ListShards() []ShardStatus {
 
 func (o Observations) describeShard(current *topology.Topology, id base.ShardID) ShardStatus {
 	status := ShardStatus{ID: id, Leader: o.Leaderships[id].Node, Replicas: o.ListVoters(current, id), HomeNodes: current.GetShard(id).HomeNodes, ShardUsage: o.ShardUsage[id]}
+	status.awaitsStartCheck = o.Leaderships[id].AwaitsStartCheck
 	if shard := current.GetShard(id); shard.IsMoving {
 		status.TargetReplicas = shard.ListNodes()
 	}

@@ -44,6 +44,16 @@ func TestShardIsUncheckedDuringItsRedoAndItsChecksumRound(t *testing.T) {
 	}
 }
 
+func TestShardThatAwaitsItsStartCheckIsUncheckedAndUnavailable(t *testing.T) {
+	editor := placementtest.NewTopology(3).Edit()
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3}}})
+	var status Status
+	status.countShard(editor.Topology, ShardStatus{ID: 1, Leader: 1, awaitsStartCheck: true}, nil)
+	if status.UncheckedShardCount != 1 || status.UnavailableShardCount != 1 {
+		t.Errorf("status = %+v, expected 1 unchecked and 1 unavailable shard", status)
+	}
+}
+
 func TestMarkedCutsNeedARepairOnlyAfterUpgradeFinalize(t *testing.T) {
 	for version, expected := range map[base.ClusterVersion]bool{3: false, 4: true, 5: true} {
 		status := Status{ClusterVersion: version, HasPartialTransactions: true}

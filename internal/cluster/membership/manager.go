@@ -50,8 +50,10 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 		}
 	}
 	conditions := placement.Conditions{
-		IsDead:      func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node] },
-		IsAvailable: func(shard base.ShardID) bool { return observed.Leaderships[shard].Node != 0 },
+		IsDead: func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node] },
+		IsAvailable: func(shard base.ShardID) bool { // A new replica would serve without the start check.
+			return observed.Leaderships[shard].Node != 0 && !observed.Leaderships[shard].AwaitsStartCheck
+		},
 		IsVoter: func(shard base.ShardID, node base.NodeID) bool {
 			return slices.Contains(observed.Leaderships[shard].Voters, node)
 		},

@@ -10,7 +10,8 @@ func (n *Node) loadCopyMarker() (err error) {
 	n.CopyMarker, err = recovery.LoadCopyMarker(n.Directory, n.Member.GetTopology)
 	if err == nil {
 		n.Member.SetCopyHandler(n.CopyMarker.Set)
-		n.Member.SetCopyMarkerSource(n.CopyMarker.IsUnreported)
+		n.Member.SetCopyMarkerSource(n.CopyMarker.IsSet)
+		n.Member.SetStartCheckSource(n.CopyMarker.AwaitsStartCheck)
 	}
 	return err
 }

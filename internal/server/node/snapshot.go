@@ -13,7 +13,7 @@ import (
 func (n *Node) startSnapshots() {
 	n.Snapshots = snapshot.NewService(snapshot.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, Store: n.Store, Transactions: n.Transactions, Transport: n.Transport, Pacer: n.Pacer, Memory: n.Budget.Backup,
-		IsCopyMarked: n.CopyMarker.IsSet, IsRedoPending: n.CopyMarker.IsExcludedFromCuts, Keys: n.Config.SnapshotKeys, Logger: n.Logger, Seed: n.Environment.Seed,
+		IsCopyMarked: n.CopyMarker.IsSet, IsRedoPending: n.CopyMarker.IsRedoPending, Keys: n.Config.SnapshotKeys, Logger: n.Logger, Seed: n.Environment.Seed,
 	})
 	n.OnStop(n.Snapshots.Close)
 	n.Snapshots.RegisterRoutes(n.Admin)

@@ -12,7 +12,7 @@ func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
 		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
 		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
-		IsRedoPending: n.CopyMarker.IsSilent, CheckClientAccess: n.CopyMarker.CheckClientAccess,
+		IsRedoPending: n.CopyMarker.IsRedoPending, CheckClientAccess: n.CopyMarker.CheckClientAccess,
 		ForwardWatchEnd: n.forwardWatchEnd, GetReplacedWatches: func() []byte { return n.Member.GetTopology().Documents[restore.ReplacedWatchesKey] },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
@@ -28,7 +28,7 @@ func (n *Node) startStore() {
 		return replica != nil && replica.IsFenced()
 	})
 	n.Transactions = txn.NewService(txn.Config{
-		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport, IsRedoPending: n.CopyMarker.IsSilent, CheckClientAccess: n.CopyMarker.CheckClientAccess,
+		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport, IsRedoPending: n.CopyMarker.IsRedoPending, CheckClientAccess: n.CopyMarker.CheckClientAccess,
 		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Admission: n.Pacer.GetAdmission(), Logger: n.Logger,
 	})
 	n.OnStop(n.Transactions.Close)

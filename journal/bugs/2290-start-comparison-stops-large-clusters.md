@@ -1,0 +1,31 @@
+# 2290: The comparison of restarted shards kept large clusters from serving
+
+**Found by** an independent model that restarted large clusters. No release had it.
+
+**Symptom.** After a SIGKILL of all nodes under a light payment load, with 30 shards a node, writes succeeded after these times. Each is one run.
+
+| Nodes | Cores | Before the comparison | With it |
+|---|---|---|---|
+| 48 | 4 | 8 s | 61 s |
+| 100 | 32 | 3 s | 30 s |
+| 400 | 32 | 13 s | over 175 s, with twice the memory and lost quorums |
+
+**Cause.** The first fix of [bug 2008](2008-copies-serve-half-a-transfer.md) (5bf6c4d2) let each new leader compare its commits with the votes of all other shards, so that it needed neither
+a coordinator nor all shards. By the code, each comparison sent every node the watermark of every coordinator on every shard, and read all evidence, and each wave of elections repeated it.
+No profile was taken. An independent model that tested transactions found two gaps too: a shard that had failed its comparison served once it moved, and a shard that held only the id
+was not compared, so that a resent payment was applied twice.
+
+**Fix.** The comparison is deleted. A restarted shard waits for the checksum round that the first coordinator already ran, which covers the ids too and reads no evidence unless its barrier fails.
+Each node polls the coordinator for the verdict, which is one comparison of two numbers, and asks the other replicas of its own shards whether they have kept running. The interval of those
+calls grows with the number of nodes. `status` counts a waiting shard as unavailable, and the planner does not move it.
+
+**Result.** With 48 nodes on 4 cores of a busy machine, writes succeeded after 7 s and 4 s in two runs, and after 6 s in one run from before the comparison.
+
+**Cost.** If no round is possible, such a shard serves 5 s after its election, and 15 s after it if a round runs and does not end. A shard with one replica waits for a round at each restart.
+While a shard is down, bug 2008 is open again, with both gaps above. A move that an operator starts during the wait can also serve early.
+
+**Rejected.** The comparison as a fallback while a shard is down: one lost shard would bring back the figures above, when the cluster is least able to bear them. A checksum of the
+shards that are up: the terms of a missing shard are only in the evidence. Waiting without a timeout: one lost shard would stop all others.
+
+**Tests.** `TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestVerdictNeedsARoundOfThisGenerationAfterTheStart` and `TestShardThatAwaitsItsStartCheckIsUncheckedAndUnavailable`.
+No test restarts a large cluster.

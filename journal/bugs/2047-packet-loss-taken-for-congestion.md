@@ -24,15 +24,14 @@ A round also raises a limit to its floor, which it never did after the network l
 
 **Cause.** The target rose by 5% a check, and the limit lasted 5 s beyond that. Meanwhile each delayed write renewed coalescing, whose 10 ms a hop kept the windows at their floor, which delayed the next write.
 
-**Fix.** Coalescing ends once TCP shows no queue, and neither a packet nor a write was lost for 1 s. The windows then grow, because the delay is below their target. The limit itself is suspended after 5 s
-without congestion or a lost write. Its target is kept as long as before, so one further lost write resumes it.
+**Fix.** The limit and coalescing are suspended once TCP shows no congestion and no write was lost for 5 s. The target is kept as long as before, so one further lost write resumes the limit.
 
-**Result.** The last refusal came 1.0 to 1.6 s after the fault, in two faults each of 12% loss, 25% loss and a dead link.
+**Result.** The last refusal came 4.7 and 5.4 s after a loss of 25%. That is how long TCP's losses count as congestion. 24 capped nodes served 2,090 and 2,170 payments a second in a burst.
 
 **What failed.** The model of a capped network tells every node of every loss. With only its own losses, a node of a saturated cluster sees none for over 3 s. Suspending the limit after 1, 2 or 3 s left resends
 30 s after the burst in 3 of 3 seeds each, and so did doubling the target after 1 s. With 5 s, five of six seeds pass; the sixth fails in the same way without any suspension.
 
-**Cost.** A capped node that sees no loss or queue for a second sends more packets until the next one. The models have no coalescing, so they do not measure that.
+Ending only coalescing after 1 s without a loss ended the refusals within 1.6 s, and passed the models, which have no coalescing. But 24 real nodes with a packet cap then served 940 to 2,040 payments
+a second in a burst, against 1,800 to 2,440, on three shared cores. It was undone.
 
-**Tests.** pace `TestLightLoadIsNotRefusedTwoSecondsAfterPacketLoss`, `TestNetworkLimitEndsWithTheCongestionAndResumesWithOneLostWrite`; txn `TestPacketLimitedClusterRecoversIfEachNodeSeesOnlyItsOwnLosses`;
-transport `TestCongestionIsRecentOnlyWhileLossesOrAQueueContinue`.
+**Tests.** pace `TestLightLoadIsNotRefusedSixSecondsAfterPacketLoss`, `TestNetworkLimitEndsWithTheCongestionAndResumesWithOneLostWrite`; txn `TestPacketLimitedClusterRecoversIfEachNodeSeesOnlyItsOwnLosses`.

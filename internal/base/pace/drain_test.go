@@ -10,9 +10,8 @@ import (
 // recordingNetwork is congested, and counts the calls of CoalesceWrites.
 type recordingNetwork struct{ coalescingCount int }
 
-func (*recordingNetwork) IsCongested() bool                    { return true }
-func (*recordingNetwork) IsCongestedWithin(time.Duration) bool { return true }
-func (n *recordingNetwork) CoalesceWrites(time.Duration)       { n.coalescingCount++ }
+func (*recordingNetwork) IsCongested() bool              { return true }
+func (n *recordingNetwork) CoalesceWrites(time.Duration) { n.coalescingCount++ }
 
 // loseWrite runs one transaction that fails after retransmissionTimeout.
 func loseWrite(t *testing.T, client *Client) {

@@ -12,10 +12,9 @@ const (
 	// networkLimitRetention is how long the target is kept after it was last below maxBurstDelay. Meanwhile a single
 	// lost write counts, because one saturated peer loses too few of them to start the limit again.
 	networkLimitRetention = 5 * time.Second
-	// Once TCP shows no queue, and neither a packet nor a write was lost for coalescingTimeout, coalescing ends, because
-	// its delay alone keeps the windows at their floor. The limit is suspended only after limitTimeout without a lost write
-	// or congestion, because a node of a saturated cluster can see no loss for 3 s.
-	coalescingTimeout, limitTimeout = time.Second, 5 * time.Second
+	// The limit and coalescing are suspended once TCP shows no congestion, and no write was lost for limitTimeout.
+	// A node of a saturated cluster can see no loss for 3 s.
+	limitTimeout = 5 * time.Second
 	// retransmissionTimeout is the shortest one of TCP.
 	retransmissionTimeout = 200 * time.Millisecond
 )
@@ -24,8 +23,6 @@ const (
 type Network interface {
 	// IsCongested reports whether TCP has recently lost or queued packets.
 	IsCongested() bool
-	// IsCongestedWithin is IsCongested, except that losses count only if the last one is more recent than maxLossAge.
-	IsCongestedWithin(maxLossAge time.Duration) bool
 	// CoalesceWrites makes the node send fewer and larger packets for duration, which replaces that of an earlier call.
 	CoalesceWrites(duration time.Duration)
 }
@@ -97,15 +94,14 @@ func (a *AdmissionController) tryStartNetworkCheck(now, delay time.Duration, isD
 // checkNetwork makes system calls, so the caller must not hold the mutex.
 func (a *AdmissionController) checkNetwork(now time.Duration) {
 	isCongested := a.network.IsCongested()
-	isStillCongested := isCongested && a.network.IsCongestedWithin(coalescingTimeout)
 	a.mutex.Lock()
+	hadTarget := now < a.congestion.targetEndTime
 	a.updateNetworkTarget(now, isCongested)
-	hasRecovered := !isStillCongested && now-a.congestion.lossTime >= coalescingTimeout
-	lacksPackets := a.isNetworkLimited(now) && now < a.delayEndTime
+	isLimited, hasDelayedWrite := a.isNetworkLimited(now), now < a.delayEndTime
 	a.mutex.Unlock()
-	if hasRecovered {
+	if hadTarget && !isLimited {
 		a.network.CoalesceWrites(0)
-	} else if lacksPackets {
+	} else if isLimited && hasDelayedWrite {
 		a.network.CoalesceWrites(saturationRetention)
 	}
 }

@@ -9,10 +9,7 @@ import (
 // lossyNetwork remembers its last lost packet as long as the transport does.
 type lossyNetwork struct{ lossTime, coalescingEndTime time.Time }
 
-func (n *lossyNetwork) IsCongested() bool { return n.IsCongestedWithin(5 * time.Second) }
-func (n *lossyNetwork) IsCongestedWithin(maxLossAge time.Duration) bool {
-	return time.Since(n.lossTime) < maxLossAge
-}
+func (n *lossyNetwork) IsCongested() bool { return time.Since(n.lossTime) < 5*time.Second }
 
 func (n *lossyNetwork) CoalesceWrites(duration time.Duration) {
 	n.coalescingEndTime = time.Now().Add(duration)
@@ -64,7 +61,7 @@ func TestNetworkLimitEndsWithTheCongestionAndResumesWithOneLostWrite(t *testing.
 	})
 }
 
-func TestLightLoadIsNotRefusedTwoSecondsAfterPacketLoss(t *testing.T) {
+func TestLightLoadIsNotRefusedSixSecondsAfterPacketLoss(t *testing.T) {
 	t.Parallel()
 	runNodeModel(t, func(t *testing.T, n *nodeModel) {
 		network := new(lossyNetwork)
@@ -85,7 +82,7 @@ func TestLightLoadIsNotRefusedTwoSecondsAfterPacketLoss(t *testing.T) {
 			if resource.baseDelay = 5 * time.Millisecond; time.Now().Before(network.coalescingEndTime) {
 				resource.baseDelay = 100 * time.Millisecond // Coalescing delays each hop of a transaction.
 			}
-			if n.runFor(100 * time.Millisecond); elapsed >= 2*time.Second && (load.refusedCount > 0 || len(load.delays) < 100) {
+			if n.runFor(100 * time.Millisecond); elapsed >= 6*time.Second && (load.refusedCount > 0 || len(load.delays) < 100) {
 				t.Fatalf("%d refusals and %d commits in 100 ms, %v after the loss; expected none and at least 100", load.refusedCount, len(load.delays), elapsed)
 			}
 		}

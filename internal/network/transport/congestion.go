@@ -33,8 +33,6 @@ type tcpStatistics struct {
 type congestionDetector struct {
 	latest               tcpStatistics
 	sampleTime, lossTime time.Time
-	// lastLossTime is that of the last sample with any new loss, and lossTime that of the last with minLossCount.
-	lastLossTime time.Time
 	// referenceLossCount is the lossCount of the sample at referenceTime.
 	referenceLossCount int64
 	referenceTime      time.Time
@@ -46,9 +44,6 @@ func (d *congestionDetector) addSample(now time.Time, sample tcpStatistics) {
 	if hasLosses {
 		d.lossTime = now
 	}
-	if sample.lossCount > d.latest.lossCount {
-		d.lastLossTime = now
-	}
 	if hasLosses || !isRecent {
 		d.referenceLossCount, d.referenceTime = sample.lossCount, now
 	}
@@ -56,37 +51,23 @@ func (d *congestionDetector) addSample(now time.Time, sample tcpStatistics) {
 }
 
 func (d *congestionDetector) isCongested(now time.Time) bool {
-	return d.isCongestedWithin(now, lossRetention)
-}
-
-func (d *congestionDetector) isCongestedWithin(now time.Time, maxLossAge time.Duration) bool {
-	return now.Sub(d.lossTime) < lossRetention && now.Sub(d.lastLossTime) < maxLossAge || d.latest.queueingDelay > maxUncongestedDelay
+	return now.Sub(d.lossTime) < lossRetention || d.latest.queueingDelay > maxUncongestedDelay
 }
 
 // IsNetworkCongested reports whether the link to node on lane, or any of LaneRaft, queues packets or has
 // recently lost one. It finds only the losses between two calls within lossRetention.
-func (t *Transport) IsNetworkCongested(lane Lane, node base.NodeID) bool {
-	return t.pollLinks(lane, node, (*congestionDetector).isCongested)
-}
-
-// IsNetworkCongestedWithin is IsNetworkCongested, except that a link's losses count only if its last one is more recent than maxLossAge.
-func (t *Transport) IsNetworkCongestedWithin(lane Lane, node base.NodeID, maxLossAge time.Duration) bool {
-	return t.pollLinks(lane, node, func(d *congestionDetector, now time.Time) bool { return d.isCongestedWithin(now, maxLossAge) })
-}
-
-// pollLinks skips no link, because that one would later report its old losses as new.
-func (t *Transport) pollLinks(lane Lane, node base.NodeID, check func(*congestionDetector, time.Time) bool) (isCongested bool) {
+func (t *Transport) IsNetworkCongested(lane Lane, node base.NodeID) (isCongested bool) {
 	now := time.Now()
 	t.links.Range(func(_, value any) bool {
 		if l := value.(*link); l.lane == LaneRaft || (l.lane == lane && l.peer == node) {
-			isCongested = l.pollCongestion(now, check) || isCongested
+			isCongested = l.pollCongestion(now) || isCongested
 		}
-		return true
+		return true // A skipped link would later report its old losses as new.
 	})
 	return isCongested
 }
 
-func (l *link) pollCongestion(now time.Time, check func(*congestionDetector, time.Time) bool) (isCongested bool) {
+func (l *link) pollCongestion(now time.Time) (isCongested bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current == nil {
@@ -95,5 +76,5 @@ func (l *link) pollCongestion(now time.Time, check func(*congestionDetector, tim
 	if now.Sub(l.congestion.sampleTime) >= minStatisticsInterval {
 		l.congestion.addSample(now, l.current.socket.readStatistics())
 	}
-	return check(&l.congestion, now)
+	return l.congestion.isCongested(now)
 }

@@ -21,20 +21,3 @@ func TestOnlyARecentLossOrAQueueIsCongestion(t *testing.T) {
 		}
 	}
 }
-
-func TestCongestionIsRecentOnlyWhileLossesOrAQueueContinue(t *testing.T) {
-	var detector congestionDetector
-	for _, step := range []struct {
-		millis   int64
-		sample   tcpStatistics
-		isRecent bool
-	}{
-		{0, tcpStatistics{0, 0}, false}, {500, tcpStatistics{1, 0}, false}, {1000, tcpStatistics{4, 0}, true}, {1900, tcpStatistics{4, 0}, true},
-		{2000, tcpStatistics{4, 0}, false}, {2500, tcpStatistics{5, 0}, true}, {3500, tcpStatistics{5, 70 * time.Millisecond}, true}, {4000, tcpStatistics{5, 0}, false},
-	} {
-		now := time.UnixMilli(step.millis)
-		if detector.addSample(now, step.sample); detector.isCongestedWithin(now, time.Second) != step.isRecent {
-			t.Fatalf("isCongestedWithin = %t, expected %+v", !step.isRecent, step)
-		}
-	}
-}

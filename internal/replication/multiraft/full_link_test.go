@@ -13,8 +13,6 @@ type congestedNetwork struct{}
 
 func (congestedNetwork) IsCongested() bool { return true }
 
-func (congestedNetwork) IsCongestedWithin(time.Duration) bool { return true }
-
 func (congestedNetwork) CoalesceWrites(time.Duration) {}
 
 // The link can carry the offered writes to one follower, but not to two.

@@ -26,10 +26,6 @@ type peerNetwork struct{ *transport.Transport }
 // IsCongested checks the links of replication, which carry most of a node's packets.
 func (n peerNetwork) IsCongested() bool { return n.IsNetworkCongested(transport.LaneRaft, 0) }
 
-func (n peerNetwork) IsCongestedWithin(maxLossAge time.Duration) bool {
-	return n.IsNetworkCongestedWithin(transport.LaneRaft, 0, maxLossAge)
-}
-
 // IsSaturated reports whether writes have recently waited for the limit of this node. It may precede Attach.
 func (s *Server) IsSaturated() bool {
 	return s.router.isAttached.Load() && s.pacer.GetAdmission().IsSaturated()

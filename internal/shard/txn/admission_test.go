@@ -31,8 +31,6 @@ type modelNetwork func() bool
 
 func (isCongested modelNetwork) IsCongested() bool { return isCongested() }
 
-func (isCongested modelNetwork) IsCongestedWithin(time.Duration) bool { return isCongested() }
-
 func (modelNetwork) CoalesceWrites(time.Duration) {}
 
 func newAdmittingCluster(t *testing.T, nodeCount int, network modelNetwork) *admittingCluster {

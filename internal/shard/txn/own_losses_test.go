@@ -9,13 +9,11 @@ import (
 // ownLinks implements pace.Network for one node, which sees only the losses of its own connections.
 type ownLinks struct{ *cappedReceiver }
 
-func (l ownLinks) IsCongested() bool { return l.IsCongestedWithin(5 * time.Second) }
-
 func (ownLinks) CoalesceWrites(time.Duration) {}
 
-func (l ownLinks) IsCongestedWithin(maxLossAge time.Duration) bool {
+func (l ownLinks) IsCongested() bool {
 	for _, peer := range l.network.receivers {
-		if l.now-max(peer.stallTimes[l.id], l.stallTimes[peer.id]) < maxLossAge {
+		if l.now-max(peer.stallTimes[l.id], l.stallTimes[peer.id]) < 5*time.Second {
 			return true
 		}
 	}

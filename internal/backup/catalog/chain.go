@@ -40,6 +40,8 @@ type Chain struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Term is that of the entry at Catalog.DecidedIndexes, or 0 if it is unknown.
 	Term uint64 `json:"term,omitempty"`
+	// DroppedEnd is the entry at which the newest cut has the shard, from the drop of its chain until the next cut.
+	DroppedEnd base.TermEnd `json:"dropped_end,omitzero"`
 	// InheritsBase is set while Header.Parent takes the place of the base. The sizes then start as those of the replaced chain.
 	InheritsBase bool `json:"inherits_base,omitempty"`
 	// MergeIndex is where the next merge starts. Replicas retain the changes after it.
@@ -189,7 +191,11 @@ func (s *chainSet) dropChains(isSelected func(index int) bool) map[base.ShardID]
 		}
 		isReset[base.ShardID(index+1)] = true
 		s.catalog.Window.IsOutdated = s.catalog.Window.IsOutdated || s.catalog.DecidedIndexes[index] != 0
-		s.catalog.Chains[index], s.catalog.DecidedIndexes[index] = Chain{Epoch: s.cluster.getEpoch(index)}, 0
+		dropped := Chain{Epoch: s.cluster.getEpoch(index)}
+		if dropped.Epoch == s.catalog.Chains[index].Epoch {
+			dropped.DroppedEnd = s.catalog.getCutEnd(index)
+		}
+		s.catalog.Chains[index], s.catalog.DecidedIndexes[index] = dropped, 0
 		s.shards[index].unmerged = pieceTotals{}
 		s.endDeferral(&s.shards[index])
 	}

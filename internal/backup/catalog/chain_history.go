@@ -94,11 +94,24 @@ func (s *chainSet) checkChainHistories(extension *chainExtension, termEnds [][]b
 	return nil
 }
 
+// getCutEnd returns the entry at which the newest cut has the shard at index. A field that is unknown is 0.
+func (c *Catalog) getCutEnd(index int) base.TermEnd {
+	switch {
+	case c.DecidedIndexes[index] == 0:
+		return c.Chains[index].DroppedEnd
+	case c.HasChainTerms:
+		return base.TermEnd{Term: c.Chains[index].Term, Index: c.DecidedIndexes[index]}
+	default:
+		return base.TermEnd{Index: c.DecidedIndexes[index]}
+	}
+}
+
 // hasLostChainEnd reports whether the log of a shard proves that it has gone back to before the end of its chain. A log that
 // no longer describes that entry proves nothing. The arguments have shard i+1 at index i.
 func (s *chainSet) hasLostChainEnd(exported []repository.Shard, termEnds [][]base.TermEnd) bool {
 	for index, ends := range termEnds {
-		chainTerm, decidedIndex := s.catalog.Chains[index].Term, s.catalog.DecidedIndexes[index]
+		cutEnd := s.catalog.getCutEnd(index)
+		chainTerm, decidedIndex := cutEnd.Term, cutEnd.Index
 		if decidedIndex <= repository.StagedIndex {
 			continue
 		}
@@ -106,7 +119,7 @@ func (s *chainSet) hasLostChainEnd(exported []repository.Shard, termEnds [][]bas
 			return true
 		}
 		position := slices.IndexFunc(ends, func(end base.TermEnd) bool { return end.Index >= decidedIndex })
-		if position < 0 || !s.catalog.HasChainTerms || chainTerm == 0 {
+		if position < 0 || chainTerm == 0 {
 			continue
 		}
 		isTermKnown := position > 0 || ends[0].Index == decidedIndex
@@ -121,13 +134,17 @@ func (s *chainSet) hasLostChainEnd(exported []repository.Shard, termEnds [][]bas
 func (s *chainSet) recordChainTerms(extension *chainExtension) {
 	c, isCloned := &s.catalog, false
 	for index, shard := range extension.exported {
-		if c.DecidedIndexes[index] == 0 || c.Chains[index].Term == shard.Term {
+		chain := c.Chains[index]
+		if chain.DroppedEnd = (base.TermEnd{}); c.DecidedIndexes[index] != 0 {
+			chain.Term = shard.Term
+		}
+		if chain == c.Chains[index] {
 			continue
 		}
 		if !isCloned {
 			c.Chains, isCloned = slices.Clone(c.Chains), true
 		}
-		c.Chains[index].Term = shard.Term
+		c.Chains[index] = chain
 	}
 	c.HasChainTerms = true
 }

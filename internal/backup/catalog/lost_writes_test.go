@@ -34,13 +34,21 @@ func TestRetentionKeepsTheSnapshotThatARolledBackShardLacks(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostEntryCount uint64
 		delay          time.Duration
+		dropCount      int
 	}{
-		"failover":           {0, 20 * time.Second},
-		"indexes are reused": {10, 20 * time.Second},
-		"the log is shorter": {50, time.Second},
+		"failover":                                {0, 20 * time.Second, 0},
+		"indexes are reused":                      {10, 20 * time.Second, 0},
+		"the log is shorter":                      {50, time.Second, 0},
+		"dropped chain, failover":                 {0, 20 * time.Second, 1},
+		"dropped chain, indexes are reused":       {10, 20 * time.Second, 1},
+		"twice dropped chain, the log is shorter": {50, time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, id := newRetainingCluster(t)
+			for range test.dropCount {
+				c.manager.attempts.resetAllChains("the recipients were changed")
+				c.runFor(time.Second)
+			}
 			c.lostEntryCount = test.lostEntryCount
 			c.earlierTerms = []base.TermEnd{{Term: 1, Index: c.getAppliedIndex()}}
 			c.replaceManager()

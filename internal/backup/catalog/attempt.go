@@ -134,8 +134,9 @@ func (r *attemptRunner) advanceRun() {
 
 func (r *attemptRunner) recordAttempt() {
 	c := &r.catalog
+	hadRequest := c.countPendingRequests() > 0
 	r.refreshCluster()
-	if r.isWaitingForParent() { // The refresh has found the switch of a restore.
+	if r.isWaitingForParent() || hadRequest && c.countPendingRequests() == 0 { // The refresh has found the end of a restore.
 		return
 	}
 	plan := r.openUpload()

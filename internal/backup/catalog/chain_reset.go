@@ -6,7 +6,7 @@ import (
 )
 
 // refreshCluster reads the cluster, and ends the chains whose Raft indexes have lost their meaning:
-// all of them after a restore, and a shard's after its recovery.
+// all of them after a restore, and a shard's after its recovery. It also ends the safety requests of a restore that has failed.
 func (r *attemptRunner) refreshCluster() {
 	r.cluster = r.config.GetCluster()
 	r.hasSeenPartialMark = r.hasSeenPartialMark || r.cluster.MayHavePartialTransactions
@@ -15,6 +15,7 @@ func (r *attemptRunner) refreshCluster() {
 		r.chains.startGeneration()
 	}
 	r.resetChains("a shard has been recovered", func(index int) bool { return r.catalog.Chains[index].Epoch != r.cluster.getEpoch(index) })
+	r.failAbandonedSafetyRequests()
 }
 
 func (r *attemptRunner) resetAllChains(reason string) {

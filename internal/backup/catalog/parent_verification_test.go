@@ -47,6 +47,7 @@ func TestSafetySnapshotDoesNotWaitForTheVerificationOfAParent(t *testing.T) {
 	c := newTestCluster(t)
 	c.runFor(10 * time.Second)
 	c.restoreWithoutVerification(c.takeSnapshot())
+	c.isReplacing = true
 	c.run(c.manager.Submit(c.now, SafetyRequestPrefix+"undo", 0))
 	c.runFor(2 * time.Second)
 	if state := c.manager.GetOutcome(c.now, SafetyRequestPrefix+"undo").State; state != StateComplete {
@@ -59,6 +60,7 @@ func TestSafetySnapshotOnAnUnverifiedParentAnswersNoOtherRequest(t *testing.T) {
 	c.runFor(10 * time.Second)
 	c.restoreWithoutVerification(c.takeSnapshot())
 	c.run(c.manager.Submit(c.now, "waiting", 1))
+	c.isReplacing = true
 	c.run(c.manager.Submit(c.now, SafetyRequestPrefix+"undo", 0))
 	c.runFor(2 * time.Second)
 	safety := c.manager.GetOutcome(c.now, SafetyRequestPrefix+"undo")
@@ -76,6 +78,7 @@ func TestSafetySnapshotEndsAtTheFirstFailureOfTheRepository(t *testing.T) {
 	c := newTestCluster(t)
 	c.runFor(10 * time.Second)
 	c.intercept = interceptAll[Stage]
+	c.isReplacing = true
 	c.run(c.manager.Submit(c.now, SafetyRequestPrefix+"1", 0))
 	c.runFor(2 * time.Second)
 	stages := listActions[Stage](c)

@@ -114,6 +114,7 @@ func (o objectStore) ListObjects(ctx context.Context, prefix string, visit func(
 }
 
 func (o objectStore) isClusterReadable(ctx context.Context, clusterID string) bool {
-	isPresent, _ := o.hasObject(ctx, clusterPrefix+clusterID)
+	// This read follows a failed one, which has made no progress.
+	isPresent, _ := o.hasObject(driver.WithTransferProgress(ctx, nil), clusterPrefix+clusterID)
 	return isPresent
 }

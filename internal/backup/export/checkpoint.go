@@ -15,7 +15,7 @@ import (
 // it returns one result for each earlier range.
 func WriteCheckpoint(ctx context.Context, request Request, reader *storage.CheckpointReader) ([]Result, error) {
 	if request.OnProgress != nil {
-		ctx = driver.WithUploadProgress(ctx, func() { request.OnProgress(0) })
+		ctx = driver.WithTransferProgress(ctx, func() { request.OnProgress(0) })
 	}
 	e := &exporter{job: &job{Request: request}}
 	defer func() {

@@ -116,7 +116,7 @@ func WriteRanges(ctx context.Context, request Request) ([]Result, error) {
 		request.PackBytes = defaultPackBytes
 	}
 	if request.OnProgress != nil {
-		ctx = driver.WithUploadProgress(ctx, func() { request.OnProgress(0) })
+		ctx = driver.WithTransferProgress(ctx, func() { request.OnProgress(0) })
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	shared := &job{Request: request, results: make([]Result, len(request.Ranges))}

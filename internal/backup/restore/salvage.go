@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 const (
@@ -25,6 +26,12 @@ const (
 
 // errDamagedCopy means that a salvage copy was not read back intact.
 var errDamagedCopy = errors.New("the copy is damaged")
+
+// writtenCopy is the salvage copy snapshotID, which was published under the repository at repositoryURL.
+type writtenCopy struct {
+	Salvage
+	snapshotID, repositoryURL string
+}
 
 // ReplicaState describes a replica that a salvage copy could read.
 type ReplicaState struct {
@@ -96,9 +103,37 @@ func (c *Coordinator) selectSalvageRecipients(ctx context.Context, plan Plan) ([
 	return settings.Recipients, c.Snapshots.CheckProtection(ctx, len(settings.Recipients) > 0)
 }
 
-// salvageShards copies the most recent reachable replica of each replaced shard, other than those in
-// unreadable, and reads the copy back. If it fails on another such replica, it adds that one.
-func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (salvage Salvage, err error) {
+// salvageShards is writeSalvageCopy, and reads the copy back. A kept generation does not change, so after a read
+// without a verdict the next call for it repeats only that read.
+func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (_ Salvage, err error) {
+	current := c.term.GetTopology()
+	isKept := planned.ReplacedGeneration < current.Generation
+	var written writtenCopy
+	if isKept {
+		written = c.unreadCopies[planned.ReplacedGeneration]
+		delete(c.unreadCopies, planned.ReplacedGeneration)
+	}
+	if written.snapshotID == "" || written.repositoryURL != current.RepositoryURL {
+		if written, err = c.writeSalvageCopy(ctx, operation, planned, copyNumber, unreadable); err != nil {
+			return written.Salvage, err
+		}
+	}
+	err = c.Snapshots.VerifySalvage(ctx, written.Repository, written.snapshotID, salvageReadTimeout)
+	switch {
+	case err == nil:
+		return written.Salvage, nil
+	case repository.IsDamage(err):
+		err = fmt.Errorf("%w: %w", errDamagedCopy, err)
+	case errors.Is(err, repository.ErrEmpty), errors.Is(err, driver.ErrNoDirectory): // Nothing of the copy is left.
+	case isKept:
+		c.unreadCopies[planned.ReplacedGeneration] = written
+	}
+	return written.Salvage, fmt.Errorf("read %s back: %w", written.Repository, err)
+}
+
+// writeSalvageCopy copies the most recent reachable replica of each replaced shard, other than those in
+// unreadable. If it fails on another such replica, it adds that one.
+func (c *Coordinator) writeSalvageCopy(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (salvage writtenCopy, err error) {
 	recipients, err := c.selectSalvageRecipients(ctx, operation.Plan)
 	if err != nil {
 		return salvage, err
@@ -143,17 +178,8 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	}
 	publishContext, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	if err := c.Repositories.PublishSalvage(publishContext, salvage.Repository, manifest, exports, missingShards); err != nil {
-		return salvage, err
-	}
-	err = c.Snapshots.VerifySalvage(ctx, salvage.Repository, manifest.ID, salvageReadTimeout)
-	if repository.IsDamage(err) {
-		err = fmt.Errorf("%w: %w", errDamagedCopy, err)
-	}
-	if err != nil {
-		return salvage, fmt.Errorf("read %s back: %w", salvage.Repository, err)
-	}
-	return salvage, nil
+	salvage.snapshotID, salvage.repositoryURL = manifest.ID, current.RepositoryURL
+	return salvage, c.Repositories.PublishSalvage(publishContext, salvage.Repository, manifest, exports, missingShards)
 }
 
 // selectSources returns the replica to copy for each shard, which is zero if none is reachable.

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -59,5 +60,36 @@ func TestRepeatedSalvagePhaseUsesAnotherDirectory(t *testing.T) {
 			t.Fatalf("salvage = %+v, %v; expected a new directory", salvage, err)
 		}
 		isUsed[salvage.Repository] = true
+	}
+}
+
+// failingReadStub fails each read of a salvage copy with err.
+type failingReadStub struct {
+	salvageStub
+	err error
+}
+
+func (s failingReadStub) VerifySalvage(context.Context, string, string, time.Duration) error {
+	return s.err
+}
+
+func TestCopyOfAKeptGenerationIsWrittenAgainOnlyAfterAVerdict(t *testing.T) {
+	for readErr, expectedCopyCount := range map[error]int{context.DeadlineExceeded: 1, base.ErrCorrupt: 3, repository.ErrEmpty: 3} {
+		editor := topology.New("test", 1, t.TempDir())
+		editor.AddNode(topology.Endpoint{})
+		editor.Generation = 2
+		stub := failingReadStub{salvageStub{current: editor.Topology}, readErr}
+		environment := Environment{Scheduler: runtimeScheduler{startTime: time.Now()}, Peers: stub, Snapshots: stub, Repositories: stub}
+		coordinator, isUsed := NewCore(environment).GetCoordinator(stub), map[string]bool{}
+		for copyNumber := range 3 {
+			salvage, err := coordinator.salvageShards(t.Context(), Operation{ID: 1}, storedPlacement{ReplacedGeneration: 1}, copyNumber, new([]ReplicaState))
+			if !errors.Is(err, readErr) {
+				t.Fatalf("error = %v, expected %v", err, readErr)
+			}
+			isUsed[salvage.Repository] = true
+		}
+		if len(isUsed) != expectedCopyCount {
+			t.Errorf("%v: copy count = %d, expected %d", readErr, len(isUsed), expectedCopyCount)
+		}
 	}
 }

@@ -117,6 +117,8 @@ type Coordinator struct {
 	changes syncutil.Notifier
 	// salvageCopyCount numbers the directories of salvage copies, also across repetitions of a phase. Only Run uses it.
 	salvageCopyCount int
+	// unreadCopies has the copy of each kept generation whose read has no verdict. Only verifySafetySnapshots uses it.
+	unreadCopies map[base.Generation]writtenCopy
 
 	progressMutex sync.Mutex
 	// progress belongs to the operation progressID.

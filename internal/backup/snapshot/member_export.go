@@ -100,7 +100,7 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		processedBytes.Add(int64(byteCount))
 		report(nil)
 	}
-	results, err := m.upload(ctx, plan, request)
+	results, err := m.upload(ctx, plan, request, true)
 	if err != nil {
 		return err
 	}
@@ -147,8 +147,8 @@ func (m *member) selectRanges(action barrier.Export, pin *storage.Pin, maxBytes 
 	return ranges, deferred, totalBytes
 }
 
-// upload completes request from plan and this node's configuration, and runs it.
-func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request export.Request) (results []export.Result, err error) {
+// upload completes request from plan and this node's configuration, and runs it. isAwaited is set if the next cut waits for it.
+func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request export.Request, isAwaited bool) (results []export.Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	request.Repository, err = s.openRepository(ctx, plan.Repository)
@@ -169,8 +169,12 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 	}
 	go watchDiskSpace(ctx, s.config.Engine.GetDiskSpace, cancel)
 	results, err = export.WriteRanges(repository.RequireCluster(ctx, plan.Series), request)
-	// Clients are refused during the export of fenced shards, and the restore has that cut read in full.
-	if isFenced := plan.IsUnpaced && request.Pin != nil; err == nil && !isFenced {
+	var groups []base.GroupID
+	for _, result := range results {
+		groups = append(groups, base.NewGroupID(request.Generation, result.ID))
+	}
+	// Clients are refused while a safety snapshot waits for the uploads of fenced shards, and the restore has it read in full.
+	if isBehindFence := isAwaited && s.config.Store.AreFenced(groups); err == nil && !isBehindFence {
 		if err = s.readBackPieces(ctx, request, results); err != nil {
 			results = nil
 		}

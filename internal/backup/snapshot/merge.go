@@ -47,6 +47,7 @@ var (
 	floorsMethod     = transport.Method[[]base.GroupID, []uint64]{Name: "snapshot.floors"}
 
 	errUnknownMerge = base.NewError("snapshot.unknown_merge", "the node has restarted, or the lease of the merge has ended")
+	errStalledMerge = fmt.Errorf("the merge made no progress for %v", barrier.StallTimeout)
 )
 
 type mergeStatus struct {
@@ -60,6 +61,8 @@ type mergeStatus struct {
 type runningMerge struct {
 	lease          *time.Timer
 	processedBytes atomic.Int64
+	// isStalled is set after barrier.StallTimeout without progress. A blocked system call can keep the merge from ending.
+	isStalled atomic.Bool
 	// done is closed when results and err are set.
 	done    chan struct{}
 	results []export.Result
@@ -83,7 +86,10 @@ func (s *Service) startMerge(_ context.Context, action catalog.Merge) (admin.Emp
 	s.routines.Go(func() {
 		defer close(merge.done)
 		defer window.BeginExport()()
-		stallTimer := time.AfterFunc(barrier.StallTimeout, func() { cancel(fmt.Errorf("the merge made no progress for %v", barrier.StallTimeout)) })
+		stallTimer := time.AfterFunc(barrier.StallTimeout, func() {
+			merge.isStalled.Store(true)
+			cancel(errStalledMerge)
+		})
 		defer stallTimer.Stop()
 		request := export.Request{Generation: action.Generation, Ranges: action.Ranges, MaxBytes: maxMergeBytes, Priority: pace.PriorityBulk, OnProgress: func(byteCount int) {
 			stallTimer.Reset(barrier.StallTimeout)
@@ -95,7 +101,7 @@ func (s *Service) startMerge(_ context.Context, action catalog.Merge) (admin.Emp
 		if action.IsUnpaced {
 			request.WorkerCount = min(runtime.GOMAXPROCS(0), unpacedWorkerFactor*max(request.WorkerCount, 1))
 		}
-		merge.results, merge.err = s.upload(ctx, action.UploadPlan, request)
+		merge.results, merge.err = s.upload(ctx, action.UploadPlan, request, action.IsUrgent)
 		merge.err = errors.Join(merge.err, fault.Inject(PointMemberMerge))
 	})
 	return admin.Empty{}, nil
@@ -117,6 +123,9 @@ func (s *Service) pollMerge(_ context.Context, id string) (mergeStatus, error) {
 			status.Failure = merge.err.Error()
 		}
 	case <-time.After(mergePollDuration):
+		if merge.isStalled.Load() {
+			status.Failure = errStalledMerge.Error()
+		}
 	}
 	status.ProcessedBytes = merge.processedBytes.Load()
 	return status, nil

@@ -3,18 +3,29 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/export"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // readBackCostDivisor scales the bytes that the pacer is charged, because a read needs no local disk and no compression.
 const readBackCostDivisor = 4
 
+// A pack that was just stored is read again for absentPackTimeout, because a server can answer NoSuchKey during an outage.
+const (
+	absentPackTimeout       = 5 * time.Second
+	absentPackRetryInterval = 500 * time.Millisecond
+)
+
 // readBackPieces fails unless the repository returns each piece of results as it was written. No cut then builds on
 // a piece that nothing has read, although no cut can read all that it needs.
 func (s *Service) readBackPieces(ctx context.Context, request export.Request, results []export.Result) error {
+	ctx = driver.WithTransferProgress(ctx, func() { request.OnProgress(0) })
 	piecesByPack := map[repository.Pack][]repository.Piece{}
 	for _, result := range results {
 		for _, piece := range result.Pieces {
@@ -22,11 +33,22 @@ func (s *Service) readBackPieces(ctx context.Context, request export.Request, re
 		}
 	}
 	for pack, pieces := range piecesByPack {
-		if err := s.readBackPack(ctx, request, pieces); err != nil {
+		if err := retryWhileAbsent(ctx, func() error { return s.readBackPack(ctx, request, pieces) }); err != nil {
 			return fmt.Errorf("read %s back: %w", pack.GetPath(), err)
 		}
 	}
 	return nil
+}
+
+// retryWhileAbsent returns the last result of read.
+func retryWhileAbsent(ctx context.Context, read func() error) error {
+	err := read()
+	for deadline := time.Now().Add(absentPackTimeout); errors.Is(err, repository.ErrNotFound) || errors.Is(err, repository.ErrEmpty); err = read() {
+		if !time.Now().Before(deadline) || syncutil.Sleep(ctx, absentPackRetryInterval) != nil {
+			break
+		}
+	}
+	return err
 }
 
 func (s *Service) readBackPack(ctx context.Context, request export.Request, pieces []repository.Piece) error {

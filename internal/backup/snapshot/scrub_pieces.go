@@ -278,9 +278,7 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 			damages, err = c.callScrubbingNode(ctx, c.member.id, request, timeout) // The node gets no further batch in this pass.
 		}
 		if err != nil && p.hasNoTryLimit && ctx.Err() == nil {
-			readContext, cancel := context.WithTimeout(ctx, timeout)
-			damages, err = c.readPieces(readContext, request, true)
-			cancel()
+			damages, err = c.readPiecesWhileBytesMove(ctx, request)
 		}
 		if err == nil {
 			err = c.confirmDamages(ctx, request, damages, timeout)
@@ -301,6 +299,20 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// readPiecesWhileBytesMove is a confirming readPieces that fails after scrubBatchTimeout without progress.
+func (s *Service) readPiecesWhileBytesMove(ctx context.Context, request scrubRequest) ([]string, error) {
+	results := make(chan []string, 1)
+	err := runWithProgressTimeout(ctx, scrubBatchTimeout, func(ctx context.Context) error {
+		damages, err := s.readPieces(ctx, request, true)
+		results <- damages
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return <-results, nil
 }
 
 // confirmDamages replaces each damage that a node has reported with what the coordinator then finds. That

@@ -93,6 +93,9 @@ func CreateDirectory(directoryPath string) error {
 	return durable.CreateDirectory(vfs.Default, directoryPath)
 }
 
+// readStepBytes is the most that a directory reads without a report of progress.
+const readStepBytes = 1 << 20
+
 func (d directory) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	root, err := d.openRoot(ctx)
 	if err != nil {
@@ -108,11 +111,17 @@ func (d directory) ReadAt(ctx context.Context, name string, buffer []byte, offse
 		return 0, fmt.Errorf("read from %s: %w", d.path, err)
 	}
 	defer func() { _ = file.Close() }()
-	count, err := file.ReadAt(buffer, offset)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	count := 0
+	for step := range slices.Chunk(buffer, readStepBytes) {
+		stepCount, err := file.ReadAt(step, offset+int64(count))
+		if count += stepCount; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return count, err
+		}
+		reportTransferProgress(ctx)
 	}
-	return count, err
+	return count, nil
 }
 
 func (d directory) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {

@@ -11,14 +11,14 @@ import (
 
 type progressKey struct{}
 
-// WithUploadProgress returns a context whose uploads call onProgress, from any goroutine, when they send
-// bytes that Write has buffered. Write and Commit can block for long while that goes on.
-func WithUploadProgress(ctx context.Context, onProgress func()) context.Context {
+// WithTransferProgress returns a context whose requests call onProgress, from any goroutine, while bytes move to or from
+// the repository. ReadAt, Write and Commit can block for long while that goes on. It replaces the onProgress of ctx, and may be nil.
+func WithTransferProgress(ctx context.Context, onProgress func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, onProgress)
 }
 
-func reportUploadProgress(ctx context.Context) {
-	if onProgress, isSet := ctx.Value(progressKey{}).(func()); isSet {
+func reportTransferProgress(ctx context.Context) {
+	if onProgress, _ := ctx.Value(progressKey{}).(func()); onProgress != nil {
 		onProgress()
 	}
 }

@@ -223,20 +223,21 @@ func (c observedClient) Do(request *http.Request) (*http.Response, error) {
 	if !isObserved {
 		return c.HTTPClient.Do(request)
 	}
+	onRead := func() {
+		hasProgress.Store(true)
+		reportTransferProgress(ctx)
+	}
 	request.Header.Set("Accept-Encoding", "identity")
 	if request.ContentLength > maxUnobservedBytes {
 		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: limitUnsentBytes}))
-		request.Body = observedBody{request.Body, func() {
-			hasProgress.Store(true)
-			reportUploadProgress(ctx)
-		}}
+		request.Body = observedBody{request.Body, onRead}
 		if bytesPerSecond, isLimited := ctx.Value(sendRateKey{}).(float64); isLimited {
 			request.Body = &pacedBody{ReadCloser: request.Body, bytesPerSecond: bytesPerSecond}
 		}
 	}
 	response, err := c.HTTPClient.Do(request)
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
-		response.Body = observedBody{response.Body, func() { hasProgress.Store(true) }}
+		response.Body = observedBody{response.Body, onRead}
 	}
 	return response, err
 }
@@ -247,8 +248,11 @@ type observedBody struct {
 }
 
 func (b observedBody) Read(buffer []byte) (int, error) {
-	defer b.onRead()
-	return b.ReadCloser.Read(buffer)
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 {
+		b.onRead()
+	}
+	return count, err
 }
 
 // pacedBody limits the mean rate since its first read to bytesPerSecond.

@@ -20,3 +20,4 @@ Three seconds of `NoSuchKey` failed a snapshot request.
 
 **Tests.** `TestReadReportsProgressBeforeItEnds`, `TestReadsOfTheRepositoryRestartEachProgressTimeout`, `TestReadBackOutlastsAShortAbsenceOfThePack`,
 `TestCopyOfAKeptGenerationIsWrittenAgainOnlyAfterAVerdict` and `TestOnlyTheFirstMergeOfAShardCountsAsARunningUpload`.
+On real processes: `TestSnapshotCompletesOverASlowDownlink` and `TestSafetySnapshotCompletesOverASlowUplink`.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -88,8 +89,11 @@ func (s *Service) followRequestProgress(ctx context.Context, requestID string) {
 			continue
 		}
 		c.mutex.Lock()
-		outcome := c.manager.GetOutcome(c.readClock(), requestID)
+		outcome, isUploading := c.manager.GetOutcome(c.readClock(), requestID), c.manager.IsUploadingFor(requestID)
 		c.mutex.Unlock()
+		if isUploading { // Only its node sees the bytes that move, and would have failed it without any.
+			recordProgress(ctx, -barrier.StallTimeout)
+		}
 		previousBytes := maxExportedBytes + maxMergedBytes
 		for _, attempt := range outcome.Attempts {
 			maxExportedBytes = max(maxExportedBytes, attempt.ProcessedBytes)

@@ -6,7 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -48,6 +50,17 @@ func TestBackupsKeepTheirSeriesAfterMachinesOf021Crash(t *testing.T) {
 func upgradeAfterCrash(t *testing.T, editNode func(*devcluster.Node)) (hasObserved bool) {
 	c := clustertest.Start(t, devcluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Release021)})
 	series, _, _ := strings.Cut(c.MustCreateSnapshot().ID, "-")
+	// A node without a record skips the observation.
+	clustertest.WaitUntil(t, func() error {
+		paths, _ := filepath.Glob(filepath.Join(c.Repository, witness.Prefix, series, "nodes", "*", "*-false"))
+		for index, path := range paths {
+			paths[index] = filepath.Dir(path)
+		}
+		if count := len(slices.Compact(paths)); count != len(c.Nodes()) {
+			return fmt.Errorf("%d nodes have a record, expected %d", count, len(c.Nodes()))
+		}
+		return nil
+	})
 	c.KillNodes()
 	for _, node := range c.Nodes() {
 		node.Command[0] = clustertest.BuildBinary(t)

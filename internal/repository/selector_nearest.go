@@ -91,17 +91,23 @@ func (r *Repository) checkNoCutsElsewhere(ctx context.Context, previous Manifest
 			continue
 		}
 		left := start.Predecessors[0]
-		if left.LastCut == "" || left.Series == previous.GetSeries() {
+		if left.LastCut == "" || left.LastCut == previous.ID {
 			continue
 		}
-		if headNumber, err := r.findHeadNumber(ctx, left.Series); err != nil {
+		// An outdated copy of a repository has the series, but not its last cuts.
+		if head, err := r.ReadHead(ctx, left.Series); err != nil && !isUnusable(err) {
 			return err
-		} else if headNumber == 0 {
+		} else if err == nil && head.LacksCut(left.LastCut) {
 			return fmt.Errorf("%w: the last cut before it in this repository is %s, cut at %s, but until %s the cluster then wrote series %.100s to the repository %.200q; give that repository, or an id",
 				ErrTimeInGap, previous.ID, previous.CutTime.Format(time.RFC3339), start.Time.Format(time.RFC3339), left.Series, left.Repository)
 		}
 	}
 	return nil
+}
+
+// LacksCut reports whether the series whose head is s ends before its cut id. An operator may have removed the cuts from a retired head.
+func (s Statement) LacksCut(id string) bool {
+	return id != "" && !s.IsRetired && (s.Manifest == nil || s.Manifest.Precedes(Manifest{ID: id}))
 }
 
 // hasPointsAround reports whether instant lies between two recovery points of s without a gap between them.

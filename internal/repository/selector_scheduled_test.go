@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 func (c *modelCluster) publishCutAt(kind Kind, cutTime time.Time, change func(*Cut)) Manifest {
@@ -89,4 +91,40 @@ func TestTimeIsRefusedWhileTheClusterWroteToAnotherRepository(t *testing.T) {
 	returned.publishCutAt(KindScheduled, startTime.Add(time.Hour), func(*Cut) {})
 	c.expectResolved(formatSelector(1), first)
 	c.expectRefusal(formatSelector(20), ErrTimeInGap, left.Repository)
+}
+
+func TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts(t *testing.T) {
+	for _, isOutdated := range []bool{false, true} {
+		c, _ := newMapCluster(t)
+		startTime := c.now.Add(time.Hour)
+		copied := c.publishCutAt(KindScheduled, startTime, func(*Cut) {})
+		left := Predecessor{Series: c.id, Repository: "/original", LastCut: copied.ID}
+		if isOutdated {
+			left.LastCut = FormatID(c.id, getAttemptNumber(copied.ID)+1)
+		}
+		moved := newModelCluster(t, c.target, NewForkID(c.id, 1), 2)
+		if err := c.target.WriteSeriesStart(t.Context(), SeriesStart{Series: moved.id, Time: startTime.Add(time.Hour), Predecessors: []Predecessor{left}}); err != nil {
+			t.Fatal(err)
+		}
+		moved.publishCutAt(KindScheduled, startTime.Add(time.Hour), func(*Cut) {})
+		if selector := formatTimeSelector(startTime.Add(20 * time.Minute)); isOutdated {
+			c.expectRefusal(selector, ErrTimeInGap, left.Repository)
+		} else {
+			c.expectResolved(selector, copied)
+		}
+	}
+}
+
+// A repository that its cluster has left has no later series that would show the absent cuts.
+func TestKnownIssueTimeSelectsTheLastCutOfAFormerRepository(t *testing.T) {
+	former, _ := newMapCluster(t)
+	other, _ := newMapCluster(t)
+	startTime := former.now.Add(time.Hour)
+	last := former.publishCutAt(KindScheduled, startTime, func(*Cut) {})
+	newModelCluster(t, other.target, NewForkID(former.id, 1), 2).publishCutAt(KindScheduled, startTime.Add(time.Minute), func(*Cut) {})
+	var violation error
+	if selected, err := NewSelector(former.target).Resolve(t.Context(), formatTimeSelector(startTime.Add(time.Hour)), ""); err == nil {
+		violation = fmt.Errorf("the time selects %s", selected.ID)
+	}
+	testkit.ExpectFailure(t, violation, "^the time selects "+last.ID+"$")
 }

@@ -84,7 +84,7 @@ func (c *cutFinder) continuesPosition(step transition) bool {
 
 func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 	if c.current != nil {
-		if c.current.lacksCut(step.origin.LastCut) {
+		if c.current.Head.LacksCut(step.origin.LastCut) {
 			return newMissingSeriesError(step.next, &step.origin)
 		}
 		c.hasPassedRollback = c.hasPassedRollback || !c.continuesPosition(step)

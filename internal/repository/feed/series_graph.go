@@ -28,11 +28,6 @@ func (s *series) getClusterID() string { return repository.GetClusterID(s.Series
 
 func (s *series) hasCuts() bool { return s.Head.Manifest != nil || s.Head.IsRetired || s.IsHeadDamaged }
 
-// lacksCut reports whether s ends before its cut id. An operator may have removed the cuts from a retired head.
-func (s *series) lacksCut(id string) bool {
-	return id != "" && !s.Head.IsRetired && (s.Head.Manifest == nil || s.Head.Manifest.Precedes(repository.Manifest{ID: id}))
-}
-
 // hasUnknownOrigin reports whether s continues some series, and no record says which.
 func (s *series) hasUnknownOrigin() bool {
 	return len(s.Predecessors) == 0 && s.Series != s.getClusterID()

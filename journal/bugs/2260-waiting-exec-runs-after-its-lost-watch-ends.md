@@ -9,7 +9,7 @@ former leader got `CROSSSLOT` and ended the leaked watch. That end was forwarded
 redirect it does not. The model had no timeout, and no request after the transaction. With both, it finds the bug.
 
 **Fix.** An `EXEC` that meets a watch of a former leader on arrival is refused, whatever happens to that watch later. The model showed that this is not enough if the `EXEC` is delayed in the
-network, so an `EXEC` in another slot no longer ends a watch on a former leader.
+network, so an `EXEC` in an unwatched slot (bug 2321) no longer ends a watch on a former leader.
 
 **Limit.** An `UNWATCH` that is logged before the delayed `EXEC` arrives still admits it. The leader then sees the same requests as from a client that gave up its watch and another one that
 sends a plain `MULTI`. Ignoring that `UNWATCH` would refuse the user's plain `MULTI`s for 20 minutes after most shard moves. `TestKnownIssueDelayedExecOverwritesAfterUnwatch` shows it.

@@ -23,6 +23,7 @@ LOST, DOUBLE, FALSE = "lost update", "double execution", "false refusal"
 NO_RETRY, NO_PLAIN = "retry is refused", "unrelated MULTI is refused without an open watch"
 OWN_DIGEST, OTHER_DIGEST, OTHER_CONNECTION = "own", "other", -1
 UNWATCH, EXEC_IN_OTHER_SLOT = "UNWATCH", "an EXEC in another slot"
+EXEC_IN_WATCHED_SLOT = "an EXEC in a second slot that it has watched under the same leader"
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ class Rule:
     survives_restore: bool = True
     # A watch of a former leader that was open at the arrival of an EXEC refuses it, also if it ends before the decision.
     decides_on_arrival: bool = True
-    # A former leader forwards the end of a watch only for an EXEC in the slot of that watch.
+    # A former leader forwards the end of a watch only for an EXEC in a slot that the connection has watched under the same leader.
     ignores_other_slot: bool = True
 
 
@@ -215,7 +216,7 @@ def list_timeout_steps(rule: Rule, scenario: Scenario, state: State) -> Iterator
             yield "the application times out", state._replace(phase="timed out")
     for owner in {watch.connection for watch in state.watches if watch.term != state.term} if state.phase == "timed out" else ():
         for request in scenario.requests_after_timeout:
-            if "exec" not in state.connections[owner].requests and (request == UNWATCH or not rule.ignores_other_slot):
+            if "exec" not in state.connections[owner].requests and (request in (UNWATCH, EXEC_IN_WATCHED_SLOT) or not rule.ignores_other_slot):
                 remaining = frozenset(watch for watch in state.watches if watch.connection != owner)
                 yield f"c{owner}: former leader gets {request}, and forwards the end of the watch", state._replace(watches=remaining)
 
@@ -355,7 +356,7 @@ RELEASE_0_3_0 = Rule(is_by_slot=False, intact_action="run", delivery_proofs=("ne
 ONE_BREAK = Scenario(break_count=1)
 CONNECTION_FAULTS = Scenario(break_count=2, plain_multi_count=1, has_txn=True, is_pipelined=True, has_proxy=True, sees_break_first=True, has_pool=True)
 ALL_FAULTS = replace(CONNECTION_FAULTS, leader_change_count=1, restore_count=1)
-TIMEOUT = replace(CONNECTION_FAULTS, leader_change_count=1, requests_after_timeout=(UNWATCH, EXEC_IN_OTHER_SLOT))
+TIMEOUT = replace(CONNECTION_FAULTS, leader_change_count=1, requests_after_timeout=(UNWATCH, EXEC_IN_OTHER_SLOT, EXEC_IN_WATCHED_SLOT))
 LATE_EXEC = replace(TIMEOUT, requests_after_timeout=(EXEC_IN_OTHER_SLOT,), has_late_exec=True)
 
 CHECKS: list[tuple[str, Rule, Scenario, set[str]]] = [
@@ -378,6 +379,8 @@ CHECKS: list[tuple[str, Rule, Scenario, set[str]]] = [
     ("version 5: timeout, EXEC has arrived", VERSION_5, TIMEOUT, set()),
     ("version 5: timeout, EXEC arrives after the next transaction", VERSION_5, LATE_EXEC, set()),
     ("limit: timeout, EXEC arrives after UNWATCH", VERSION_5, replace(LATE_EXEC, requests_after_timeout=(UNWATCH,)), {LOST, DOUBLE}),
+    ("limit: timeout, watches in two slots, EXEC arrives after one in the second", VERSION_5,
+     replace(LATE_EXEC, requests_after_timeout=(EXEC_IN_WATCHED_SLOT,)), {LOST, DOUBLE}),
     ("limit: fault between two WATCHes, first key not named", VERSION_5, replace(ONE_BREAK, watched_keys="ba", has_fault_between_watches=True), {LOST}),
     ("limit: resend after the retention", VERSION_5, replace(ONE_BREAK, has_expiry=True), {LOST, DOUBLE}),
     ("variant: by key", Rule(is_by_slot=False), replace(CONNECTION_FAULTS, named_keys="z", written_keys="z"), {LOST, DOUBLE, FALSE}),

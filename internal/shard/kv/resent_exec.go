@@ -15,7 +15,7 @@ import (
 // received a reply. So these rules apply to every EXEC that writes. models/watch checks them.
 //
 //  1. It is refused while an earlier watch that it may have lost is open, or if one of a former leader was open when
-//     it arrived (other_watches.go). No EXEC in another slot ends a watch of a former leader (watch_end.go).
+//     it arrived (other_watches.go). No EXEC in an unwatched slot ends a watch of a former leader (watch_end.go).
 //  2. A watched EXEC replaces its watches by its digest. An unwatched one with that digest on another connection is refused.
 //  3. A refusal by rule 1 fences the digest, so that the delayed original fails.
 //  4. A restore keeps the effect of watches and digests (replaced_watches.go).

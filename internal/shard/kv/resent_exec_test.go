@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -267,6 +268,42 @@ func TestLaterRequestOnFormerLeaderDoesNotAdmitExecThatLostItsWatch(t *testing.T
 			h.expectWatchCount(0)
 		},
 	})
+}
+
+func TestExecOnFormerLeaderEndsTheWatchesOfAllSlotsOfItsTransaction(t *testing.T) {
+	writeOtherSlot := newSet(keyInOtherSlot, "1", 0, 0)
+	runWithWatch(t, false, map[string]func(*testHost, []Watch){
+		"same term": func(h *testHost, watches []Watch) {
+			watches = append(watches, h.watchAs("app", keyInOtherSlot)...)
+			h.term.Add(1)
+			h.EndExec(h.newExec("app", watches, writeOtherSlot))
+			h.expectWatchCount(0)
+			h.expectExec(nil, "app", nil, writeA)
+		},
+		"second WATCH in a later term": func(h *testHost, watches []Watch) {
+			h.term.Add(1)
+			h.EndExec(h.newExec("app", append(watches, h.watchAs("app", keyInOtherSlot)...), writeOtherSlot))
+			h.expectWatchCount(1)
+			h.expectExec(ErrUnfinishedWatch, "app", nil, writeA)
+		},
+	})
+}
+
+// The former leader gets the same requests from a client whose resent EXEC is still under way.
+func TestKnownIssueExecInAnUnwatchedSlotLeavesItsWatchOnAFormerLeader(t *testing.T) {
+	var violation error
+	runWithWatch(t, false, map[string]func(*testHost, []Watch){"plain MULTI": func(h *testHost, watches []Watch) {
+		h.term.Add(1)
+		h.EndExec(h.newExec("app", watches, newSet(keyInOtherSlot, "1", 0, 0)))
+		synctest.Wait()
+		plain := h.newExec("app", nil, writeA)
+		plain.Done = multiraft.CompleterFunc(func() {})
+		h.BeginExec(plain)
+		h.Submit(plain)
+		synctest.Wait()
+		violation = plain.Err
+	}})
+	testkit.ExpectFailure(t, violation, "unfinished WATCH")
 }
 
 func TestWatchRefusesUntilTheEndOfItsRetention(t *testing.T) {

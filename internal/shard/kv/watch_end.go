@@ -70,7 +70,14 @@ func (s *Service) EndExec(request *Request) {
 // mayHaveExecElsewhere reports whether request may be a later transaction than that of own, whose EXEC has followed a
 // redirect to the new leader and may still be under way. That leader then keeps the watch for its retention.
 func (s *Service) mayHaveExecElsewhere(own Watch, request *Request) bool {
-	if !own.hasOwner || len(request.Operations) == 0 || request.findSlot() == base.ComputeSlot(own.keys[0]) {
+	if !own.hasOwner || len(request.Operations) == 0 {
+		return false
+	}
+	// A former leader accepts no WATCH, so the watches of one shard and term are of one transaction.
+	slot := request.findSlot()
+	if slices.ContainsFunc(request.Watches, func(other Watch) bool {
+		return other.group == own.group && other.term == own.term && base.ComputeSlot(other.keys[0]) == slot
+	}) {
 		return false
 	}
 	_, term, err := s.getServingShard(own.group)

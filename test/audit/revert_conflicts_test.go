@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
@@ -36,6 +38,8 @@ type revertFixture struct {
 	shardCount int
 	// editTransaction, unless nil, can modify each TXN before revertKeys sends it.
 	editTransaction func(request []byte)
+	// beforeStatusRead, unless nil, is called before revertKeys sends TXNSTATUS.
+	beforeStatusRead func()
 }
 
 func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture {
@@ -56,11 +60,26 @@ func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture 
 	return f
 }
 
+type statusReadConnection struct {
+	net.Conn
+	beforeStatusRead func()
+}
+
+func (c statusReadConnection) Write(request []byte) (int, error) {
+	if bytes.Contains(request, []byte("\r\ntxnstatus\r\n")) {
+		c.beforeStatusRead()
+	}
+	return c.Conn.Write(request)
+}
+
 // revertKeys calls race between the first read and the first write.
 func (f *revertFixture) revertKeys(race func()) *revert.Result {
 	var writeCount atomic.Int64
 	reverter := batchclient.New(redis.ClusterOptions{Addrs: f.ListClientAddresses(), Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
 		connection, err := net.Dial(network, address)
+		if f.beforeStatusRead != nil {
+			connection = statusReadConnection{connection, f.beforeStatusRead}
+		}
 		return interceptedConnection{connection, func(request []byte) {
 			if f.editTransaction != nil {
 				f.editTransaction(request)
@@ -123,6 +142,10 @@ func TestRepeatedRevertListsOnlyTheKeysThatAreStillWrong(t *testing.T) {
 	f.KeysPerSecond = 15
 	if result := f.revertKeys(func() {}); result.EarlierKeyCount != 2 || f.client.Get(t.Context(), "key:4").Val() != "later" {
 		t.Errorf("result with another rate = %+v, expected key:4 and key:5 to stay", result)
+	}
+	f.Overwrites = true
+	if result := f.revertKeys(func() {}); result.OverwrittenKeyCount != 3 || result.RevertedKeyCount != 3 || f.client.Get(t.Context(), "key:3").Val() != "good" {
+		t.Errorf("result with Overwrites = %+v, expected 3 overwritten keys, among them the conflict key:3", result)
 	}
 }
 
@@ -189,6 +212,44 @@ func TestRevertKeepsWritesThatFollowAnOverlappingRun(t *testing.T) {
 			t.Errorf("key:%d = %q, expected the write that followed the other run", index, value)
 		}
 	}
+}
+
+func TestOverlappingRevertsCountEachKeyOnce(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Overwrites = true
+	fast := *f
+	result := f.revertKeys(func() {
+		f.client.Set(t.Context(), "key:0", "deposit", 0) // The two runs then have different guards for this key.
+		fast.revertKeys(func() {})
+	})
+	if result.UnchangedKeyCount != 20 || result.RevertedKeyCount != 0 {
+		t.Errorf("result = %+v, expected 20 unchanged keys, since the other run has reverted them", result)
+	}
+}
+
+func TestRevertReportsNoWriteForAKeyThatIsRevertedDuringItsRead(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	fast := *f
+	f.beforeStatusRead = sync.OnceFunc(func() { fast.revertKeys(func() {}) })
+	if result := f.revertKeys(func() {}); result.UnchangedKeyCount != 20 {
+		t.Errorf("result = %+v, expected 20 unchanged keys", result)
+	}
+}
+
+func TestKnownIssueRevertForgetsAFifthTryAfterTheFirstFourHaveExpired(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Selection.Prefixes = [][]byte{[]byte("key:4")}
+	// No id of the tries 0 to 3 is ever used, which is the state after their expiry.
+	f.editTransaction = func(request []byte) { copy(request, bytes.Replace(request, []byte(":0\r\n"), []byte(":4\r\n"), 1)) }
+	f.revertKeys(func() {})
+	f.editTransaction = nil
+	f.Must(f.client.Set(t.Context(), "key:4", "bad", 0).Err())
+	f.revertKeys(func() {})
+	var violation error
+	if value := f.client.Get(t.Context(), "key:4").Val(); value != "bad" {
+		violation = fmt.Errorf("the write that followed the revert became %q", value)
+	}
+	testkit.ExpectFailure(t, violation, `^the write that followed the revert became "good"$`)
 }
 
 func TestRevertRemembersALaterRunAfterTheIDOfTheFirstHasExpired(t *testing.T) {

@@ -114,6 +114,8 @@ type Request struct {
 	Arguments []any
 	// Description starts the message of an error.
 	Description string
+	// HasSharedID is set for a TXN whose id another client may use first. IDCONFLICT then counts as a failed guard.
+	HasSharedID bool
 	// SendRequests sets Reply, which is nil for a null, and HasFailedGuard.
 	Reply          any
 	HasFailedGuard bool
@@ -150,7 +152,8 @@ func (c *Client) sendPipeline(ctx context.Context, requests []*Request) (failed 
 	_, pipelineErr := pipeline.Exec(ctx)
 	for index, command := range commands {
 		request := requests[index]
-		request.Reply, request.HasFailedGuard = nil, redis.HasErrorPrefix(command.Err(), "GUARDFAILED")
+		hasLostID := request.HasSharedID && redis.HasErrorPrefix(command.Err(), "IDCONFLICT")
+		request.Reply, request.HasFailedGuard = nil, hasLostID || redis.HasErrorPrefix(command.Err(), "GUARDFAILED")
 		if command.Err() == nil { // A truncated reply has both an error and a value.
 			request.Reply = command.Val()
 		}

@@ -34,7 +34,7 @@ type changedKey struct {
 	wasReverted bool
 	// tryNumber is that of the key's first unused transaction id.
 	tryNumber int
-	// refusalCount counts the transactions with this key in which a guard has failed.
+	// refusalCount counts the transactions with this key in which a guard has failed, or whose id another run has used.
 	refusalCount int
 }
 

@@ -3,6 +3,7 @@ package revert
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -54,6 +55,15 @@ func (t timeRange) matchesExpiry(value *record.Value, ttlMillis int64) bool {
 
 // classifyKeys reads keys from the cluster, and sets their states.
 func (p *pass) classifyKeys(ctx context.Context, keys []*changedKey) error {
+	if err := p.readStates(ctx, keys); err != nil {
+		return err
+	}
+	// Another run may have reverted a key between the reads of its value and of its ids.
+	return p.readStates(ctx, slices.DeleteFunc(slices.Clone(keys), func(key *changedKey) bool { return !key.wasReverted || key.state == stateGood }))
+}
+
+// readStates reads the values and the ids of keys once, and sets their states.
+func (p *pass) readStates(ctx context.Context, keys []*changedKey) error {
 	requests := make([]*batchclient.Request, 0, 2*len(keys))
 	for _, key := range keys {
 		for _, commandName := range []string{"get", "pttl"} {

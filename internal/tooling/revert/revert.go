@@ -3,6 +3,7 @@ package revert
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"iter"
 	"math/big"
@@ -78,7 +79,7 @@ func CheckKeys(ctx context.Context, client *batchclient.Client, options Options)
 // RevertKeys writes each key on the condition that it still has its state of options.To. After an error, the result has
 // the keys that are known to be done, and calling it again is safe.
 func RevertKeys(ctx context.Context, client *batchclient.Client, options Options) (*Result, error) {
-	return (&pass{Options: options, client: client}).run(ctx)
+	return (&pass{Options: options, client: client, nonce: rand.Text()}).run(ctx)
 }
 
 // pass is one run over the keys.
@@ -86,6 +87,7 @@ type pass struct {
 	Options
 	client       *batchclient.Client
 	isDryRun     bool
+	nonce        string
 	clock        clusterClock
 	limiter      *rate.Limiter
 	batchPermits *semaphore.Weighted

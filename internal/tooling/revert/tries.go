@@ -64,6 +64,9 @@ func (p *pass) writeKeys(ctx context.Context, keys []*changedKey) error {
 	for index, key := range keys {
 		if p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
 			transactions[index] = p.newTryRequest("txn", key, key.tryNumber, description)
+			// This guard always holds. It makes the operations differ from those of other runs, whose OK the id would otherwise replay.
+			transactions[index].Arguments = append(transactions[index].Arguments, "ifne", key.name, p.nonce)
+			transactions[index].HasSharedID = true
 		} else {
 			transactions[index] = p.client.NewTransaction(key.name, description)
 		}

@@ -7,5 +7,6 @@
 **Fix.** They also count if the start of the new series names the position as the last cut that its writer knew of.
 
 **Limit.** If an attempt that left no usable cut has taken a number in between, the repository cannot tell it from an expired recovery point, and the feed still stops.
+`TestKnownIssueFeedReportsAGapForAFailedAttemptInANewSeries` shows it.
 
 **Test.** `TestFeedEntersASeriesWhoseFirstStatementsHaveExpired`.

@@ -94,8 +94,19 @@ func (c *Client) sampleBacklog(now time.Duration) {
 }
 
 func (c *Client) setBacklogCost(cost int) {
-	c.controller.backlogCost += cost - c.backlog.Cost
 	c.backlog.Cost = cost
+	c.updateBacklogTotal()
+}
+
+// updateBacklogTotal follows each change of backlog.Cost, cost or waitCount. A backlog counts toward the node's only while
+// its client has a write or a wait. Both always end, so a connection that closes or idles leaves nothing in the total.
+func (c *Client) updateBacklogTotal() {
+	countedCost := 0
+	if c.cost > 0 || c.waitCount > 0 {
+		countedCost = c.backlog.Cost
+	}
+	c.controller.backlogCost += countedCost - c.countedBacklogCost
+	c.countedBacklogCost = countedCost
 }
 
 // noteRefusal discards the backlog. A closed loop returns to its demand at once, and an open loop gradually.

@@ -47,6 +47,8 @@ type Client struct {
 	measureBacklog func() Backlog
 	backlog        Backlog
 	demand         demandTrend
+	// countedBacklogCost is its part of the controller's backlogCost. See updateBacklogTotal.
+	countedBacklogCost int
 }
 
 // usage has the admitted cost of a client since startTime, and that of the node until then.
@@ -109,6 +111,7 @@ func (c *Client) addCost(cost int) {
 			c.controller.activeUserCount--
 		}
 	}
+	c.updateBacklogTotal()
 }
 
 // isLight reports whether the client rarely waits, while another one keeps waiting.
@@ -303,6 +306,7 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 func (c *Client) addWaits(count int) {
 	c.controller.contention.waiterCount += min(c.waitCount+count, 1) - min(c.waitCount, 1)
 	c.waitCount += count
+	c.updateBacklogTotal()
 }
 
 // mayWait reports whether write, whose cost is included in c.cost, still waits for w.

@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 )
 
@@ -23,4 +25,24 @@ func (c *combinations) recoverDuringPartition(*workload) {
 		c.t.Logf("%s partition of %d of %d survivors", formatTime(getTime()), faultedCount, len(survivors))
 		partitionServers(survivors[:faultedCount], survivors[faultedCount:])
 	})
+}
+
+// retryRecovery is retryAdmin for the arguments of "shard recover". It follows the command's advice to accept the disk of
+// one of mayWait, once that server has waited for longer than a restart takes.
+func (c *cluster) retryRecovery(arguments []string, status clusterStatus, mayWait []*server) (result commandResult) {
+	acceptanceTime := getTime() + 3*recoveryDuration
+	c.waitUntil(fmt.Sprint(arguments, " succeeds"), func() error {
+		if result = c.runAdmin(arguments...); result.exitCode == 0 {
+			return nil
+		}
+		for _, s := range mayWait {
+			if getTime() > acceptanceTime && strings.Contains(result.stderr, fmt.Sprintf("node %d waits for nodes", status.getNodeID(s.clientAddress))) {
+				c.t.Logf("%s node accept-disk on %s: %s", formatTime(getTime()), s.volume, result.stderr)
+				expectExitCode(c.t, 0, "node accept-disk", runCommand("node", "accept-disk", "--data-dir", s.getDataDirectory()))
+				acceptanceTime = getTime() + recoveryDuration
+			}
+		}
+		return fmt.Errorf("%+v", result)
+	})
+	return result
 }

@@ -97,7 +97,12 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 	for _, lost := range lostServers {
 		arguments = append(arguments, "--stopped-nodes", fmt.Sprint(status.getNodeID(lost.clientAddress)))
 	}
-	result := c.retryAdmin(arguments...)
+	// A survivor that crashes before it has heard the lagging one again has had its last contact only with lost servers.
+	var mayWait []*server
+	if interrupt != nil && lagSignal != syscall.SIGCONT {
+		mayWait = servers[len(lostServers)+1:]
+	}
+	result := c.retryRecovery(arguments, status, mayWait)
 	restart.Wait()
 	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && (hasRestart || interrupt != nil) {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.

@@ -7,4 +7,4 @@
 **Cause.** The test was wrong. One survivor had been killed before the loss, and the power of both failed 0.16 s after it. The other survivor's last contacts were then all lost, so its disk looked like a volume snapshot.
 That is the undecidable case "one node stops, and the others crash later". With those random choices forced, four of four runs reached it.
 
-**Fix.** After a lagging survivor and an interruption, the test follows that advice for a survivor that did not lag, once it has waited a minute. Its faults, timing and checks are unchanged.
+**Fix.** After a lagging survivor and an interruption, the test follows that advice for a survivor that did not lag, once it has waited a minute. Its faults, timing and checks are unchanged. The four forced runs then passed.

@@ -65,6 +65,40 @@ func TestClosedLoopBeyondHalfASecondKeepsItsGoodputAndTheBound(t *testing.T) {
 	})
 }
 
+// The backlog is bounded, but it takes the node 4 s.
+func TestKnownIssueClosedLoopWithDeepPipelinesIsRefused(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runNodeModel(t, func(_ *testing.T, n *nodeModel) {
+		load := n.addLoad(&resourceModel{shardCount: 30, baseDelay: 5 * time.Millisecond, capacity: 2}, "", 8)
+		load.concurrency = 8192
+		violation = findClosedLoopRefusal(n, load, 5*time.Second)
+	})
+	testkit.ExpectFailure(t, violation, `refusals of a closed loop`)
+}
+
+// findBulkLoadRefusal keeps concurrency plain writes outstanding on eight connections, of a node that finishes 20 in each millisecond.
+func findBulkLoadRefusal(t *testing.T, concurrency int) (violation error) {
+	runNodeModel(t, func(_ *testing.T, n *nodeModel) {
+		load := n.addLoad(&resourceModel{shardCount: 4, baseDelay: 5 * time.Millisecond, capacity: 20}, "", 8)
+		load.cost, load.isPlain, load.concurrency = 1, true, concurrency
+		violation = findClosedLoopRefusal(n, load, 6*time.Second)
+	})
+	return violation
+}
+
+func TestBulkLoadOfUnderHalfASecondOnEightConnectionsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	if err := findBulkLoadRefusal(t, 8000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueBulkLoadOnEightConnectionsIsRefused(t *testing.T) {
+	t.Parallel()
+	testkit.ExpectFailure(t, findBulkLoadRefusal(t, 80_000), `refusals of a closed loop`)
+}
+
 func TestClosedLoopDoesNotSustainTheOverloadOfAFlood(t *testing.T) {
 	runClosedLoopShapes(t, 10, 8, 2400, func(t *testing.T, n *nodeModel, load *loadModel) {
 		flood := n.addLoad(n.resources[0], "", 8)

@@ -10,11 +10,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
+// deepLoopRefusalPattern accepts only refusals that start after half a second, when the wait of a bounded demand times out.
+const deepLoopRefusalPattern = `^\d+ refusals of a closed loop after 5\d0ms,`
+
 // findClosedLoopRefusal runs load for duration, and describes its first refusals.
 func findClosedLoopRefusal(n *nodeModel, load *loadModel, duration time.Duration) error {
+	startTime := time.Now()
 	for range duration / (10 * time.Millisecond) {
 		if n.runFor(10 * time.Millisecond); load.refusedCount > 0 {
-			return fmt.Errorf("%d refusals of a closed loop, expected none", load.refusedCount)
+			return fmt.Errorf("%d refusals of a closed loop after %v, expected none", load.refusedCount, time.Since(startTime))
 		}
 	}
 	return nil
@@ -74,7 +78,7 @@ func TestKnownIssueClosedLoopWithDeepPipelinesIsRefused(t *testing.T) {
 		load.concurrency = 8192
 		violation = findClosedLoopRefusal(n, load, 5*time.Second)
 	})
-	testkit.ExpectFailure(t, violation, `refusals of a closed loop`)
+	testkit.ExpectFailure(t, violation, deepLoopRefusalPattern)
 }
 
 // findBulkLoadRefusal keeps concurrency plain writes outstanding on eight connections, of a node that finishes 20 in each millisecond.
@@ -96,7 +100,7 @@ func TestBulkLoadOfUnderHalfASecondOnEightConnectionsIsNotRefused(t *testing.T) 
 
 func TestKnownIssueBulkLoadOnEightConnectionsIsRefused(t *testing.T) {
 	t.Parallel()
-	testkit.ExpectFailure(t, findBulkLoadRefusal(t, 80_000), `refusals of a closed loop`)
+	testkit.ExpectFailure(t, findBulkLoadRefusal(t, 80_000), deepLoopRefusalPattern)
 }
 
 func TestClosedLoopDoesNotSustainTheOverloadOfAFlood(t *testing.T) {

@@ -19,7 +19,5 @@
 
 `TestPipelinedPlainWritesAreRefusedOnlyByAStalledShard` asserted that eight connections wait for 4 s, against the bound. It now covers a bulk load on two.
 
-snapshot `TestFrozenMemberBlocksNoReadAndDelaysNoWriteBeyondTheBound` asserts the bounds on real processes, with a member frozen inside a barrier. A late trial counts only by its excess over
-the scheduler's run delays and those of a control timer and a control sync. Five such trials fail the test, and three that meet every bound outright pass it. A machine that gives neither within 40 s skips it.
-It failed for a build whose hold lasted 250 ms, and for one whose reads waited for the gate. The run delays of all threads, added up, were 60 to 360 ms on a busy machine, and would have
-excused the first of those, so only the most delayed thread of each process counts.
+snapshot `TestFrozenMemberBlocksNoReadAndDelaysNoWriteBeyondTheBound` asserts the bounds on real processes, with a member frozen inside a barrier
+([bug 2350](2350-barrier-test-passes-wrong-builds.md)).

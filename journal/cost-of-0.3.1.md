@@ -12,5 +12,17 @@ No request failed. The slower runs of both builds coincided with CPU time that t
 
 The ranges overlap, so these runs show no cost on the request path. They had no `WATCH`, whose digests are unmeasured, and no `revert`, which now reads each key's expiry time too.
 
+The same runs on another machine compared 7d3558d with cd5c2b78, which also reads each uploaded pack back and tells closed loops from overloads. No request failed or was resent.
+
+| Load | 0.3.0 | cd5c2b78 |
+|---|---|---|
+| Transfers/s at the peak | 145,000; 154,000; 160,000 | 155,000; 156,000; 157,000 |
+| Their p99 in ms | 50, 39, 38 | 39, 39, 37 |
+| `SET`s/s at the peak | 814,000; 923,000; 767,000 | 897,000; 910,000; 870,000 |
+| p99 in ms of 15,000 transfers/s | 9.2, 8.8, 8.8 | 8.3, 8.1, 9.2 |
+
+These ranges overlap too. The repository was a directory, so the read-back's doubled traffic to S3 is unmeasured.
+
 **Elsewhere.** [Checks after a restore](checks-after-a-restore.md) has the time of a restore and of the first recovery point after it. Each bug's entry has its cost in availability.
-The largest are the refusal of plain `MULTI`s beside a lost watch (2042), the refusal of parallel bulk loads (2051), and a wait of 78 s for the first backup after a crash of all nodes of 0.2.1 (2005).
+The largest are the refusal of plain `MULTI`s beside a lost watch (2042), the refusal of large parallel bulk loads (2051), a wait of up to 15 s after a restart of all replicas of a shard (2290),
+and a wait of 78 s for the first backup after a crash of all machines of 0.2.1 (2220). `revert` takes about 60% more server CPU (2262).

@@ -288,7 +288,7 @@ func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPiec
 	}
 	snapshot, isListed := stored.FindSnapshot(id)
 	if !isListed {
-		return nil
+		return c.verifyUnlistedSnapshot(ctx, &stored.Header, id)
 	}
 	store, err := c.openRepository(ctx, stored.Repository)
 	if err != nil {
@@ -310,7 +310,7 @@ func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPiec
 	case current.Series != stored.Series:
 		return fmt.Errorf("the series has changed during the verification of %s", id)
 	case !isListed:
-		return nil
+		return c.verifyUnlistedSnapshot(ctx, &current.Header, id)
 	case err == nil && latest.HasLostData():
 		return fmt.Errorf("the scrub has found damage in %s: %w", id, base.ErrCorrupt)
 	default:
@@ -318,8 +318,26 @@ func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPiec
 	}
 }
 
-// verifySnapshotOfLeftSeries reads the snapshot id at location in full. It records no damage, because the cluster never
-// writes to a series that it has left.
+// verifyUnlistedSnapshot reads the snapshot id in full, unless header or a deletion record shows that it was deleted. Its
+// absence from the catalog does not, because a re-formed system group can have missed it.
+func (c *coordinator) verifyUnlistedSnapshot(ctx context.Context, header *catalog.Header, id string) error {
+	if header.IsBeingDeleted(id) {
+		return nil
+	}
+	store, err := c.openRepository(ctx, header.Repository)
+	if err != nil {
+		return err
+	}
+	readContext, cancel := context.WithTimeout(ctx, recordReadTimeout)
+	defer cancel()
+	if isDeleted, err := store.IsDeleted(readContext, id); isDeleted || err != nil {
+		return err
+	}
+	return c.verifySnapshotOfLeftSeries(ctx, header.Repository, id)
+}
+
+// verifySnapshotOfLeftSeries reads the snapshot id at location in full. It records no damage, because the catalog does
+// not list id.
 func (c *coordinator) verifySnapshotOfLeftSeries(ctx context.Context, location, id string) error {
 	if err := fault.Inject(PointVerification); err != nil {
 		return err

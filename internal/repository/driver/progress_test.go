@@ -2,6 +2,7 @@ package driver_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,6 +21,36 @@ func TestS3UploadReportsProgressWhileCommitSendsItsBuffer(t *testing.T) {
 	mustSucceed(t, driver.WriteObject(ctx, store, "object", make([]byte, partBytes)))
 	if count := reportCount.Load(); count < partBytes/(128<<10) {
 		t.Errorf("report count = %d, expected one for each 128 KiB of %d bytes", count, partBytes)
+	}
+}
+
+func TestResentBytesAreProgressUnlessTheContextExcludesThem(t *testing.T) {
+	setStaticCredentials(t)
+	for _, excludesResends := range []bool{false, true} {
+		var tryCount, firstReportCount, laterReportCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			if request.URL.Path == "/bucket/object" && tryCount.Add(1) < 3 {
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		t.Cleanup(server.Close)
+		store, err := driver.OpenWithAccount(t.Context(), "s3://bucket?region=us-east-1&endpoint="+server.URL, nil)
+		mustSucceed(t, err)
+		ctx := driver.WithTransferProgress(t.Context(), func() {
+			if tryCount.Load() == 0 {
+				firstReportCount.Add(1)
+			} else {
+				laterReportCount.Add(1)
+			}
+		})
+		if excludesResends {
+			ctx = driver.WithoutResendProgress(ctx)
+		}
+		mustSucceed(t, driver.WriteObject(ctx, store, "object", make([]byte, 1<<20)))
+		if firstReportCount.Load() == 0 || (laterReportCount.Load() == 0) != excludesResends {
+			t.Errorf("excludesResends = %t: %d reports in the first try, and %d in later ones", excludesResends, firstReportCount.Load(), laterReportCount.Load())
+		}
 	}
 }
 

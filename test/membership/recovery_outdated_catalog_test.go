@@ -2,12 +2,14 @@ package membership
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -59,4 +61,57 @@ func TestCatalogCommandsAreRefusedUntilTheMissedStatementsAreAdopted(t *testing.
 	})
 	_, err := c.RunAdmin(ctx, "snapshot", "delete", id)
 	requireFailure(t, err, 1, "has a hold")
+}
+
+func TestRestoreDoesNotFenceWhileTheMissedStatementsAreNotAdopted(t *testing.T) {
+	t.Parallel()
+	c, keyDirectory := clustertest.Start(t, devcluster.Options{}), t.TempDir()
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	c.MustRun("key", "generate", "encryption", "--dir", keyDirectory)
+	c.Must(c.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	id := c.MustCreateSnapshot().ID
+	c.MustCreateSnapshot() // Node 3 then has the first.
+	killNodes(c, 3)
+	c.MustRunAdmin("snapshot", "settings", "--recipient", filepath.Join(keyDirectory, "encryption.pub"))
+	killNodes(c, 1, 2)
+	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
+
+	_, err := c.RunAdmin(t.Context(), "restore", id, "--replace", "--yes")
+	requireFailure(t, err, 1, "until its recovery has ended")
+	history, err := restore.HistoryRoute.Call(t.Context(), newAdminClient(t, c), admin.Empty{})
+	if err != nil || len(history) != 1 || !history[0].FenceTime.IsZero() {
+		t.Errorf("history = %+v with error %v, expected one restore without a fence", history, err)
+	}
+}
+
+func TestPruneWorksAfterAnUnfinalizedClusterHasAdoptedAMissedSnapshot(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Release021)})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	binary := clustertest.BuildBinary(t)
+	for _, node := range c.Nodes() {
+		node.Command[0] = binary
+		c.Must(node.Restart())
+		c.MustBecomeHealthy()
+	}
+	c.MustCreateSnapshot()
+	c.MustCreateSnapshot() // Node 3 then has the first.
+	killNodes(c, 3)
+	c.MustCreateSnapshot()
+	killNodes(c, 1, 2)
+	survivor := c.FindNode(3)
+	c.Must(survivor.Start())
+	runCommand := func(arguments ...string) error {
+		if output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w: %s", arguments, err, output)
+		}
+		return nil
+	}
+	clustertest.WaitUntil(t, func() error {
+		_ = runCommand("node", "accept-disk", "--data-dir", survivor.DataDirectory)
+		return runCommand("shard", "recover", "--yes", "--admin", survivor.AdminAddress)
+	})
+	clustertest.WaitUntil(t, func() error {
+		return runCommand("snapshot", "prune", "--keep-last", "10", "--admin", survivor.AdminAddress)
+	})
 }

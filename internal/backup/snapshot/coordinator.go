@@ -114,7 +114,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go c.scrubSuspectedPaths()
 	go c.verifyParents()
 	go c.confirmCoveredTimes()
-	go c.restorePartialFlags()
+	go c.watchPartialFlags()
 	go c.findUnflaggedPoints()
 	go c.watchRepositoryAccess()
 	go c.watchIdentities()

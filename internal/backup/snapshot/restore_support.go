@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -34,6 +35,9 @@ func (s *Service) ReserveBarrier(ctx context.Context) error {
 		if err := c.system.WaitForObservation(ctx); err != nil { // Requests wait for it.
 			return 0, err
 		}
+		if err := c.waitForEndOfRecovery(ctx); err != nil {
+			return 0, err
+		}
 		c.handle(func(now catalog.Clock) []catalog.Action { c.manager.ReserveBarrier(now); return nil })
 		waitContext, cancel := context.WithTimeout(ctx, catalog.ReservationDuration/2)
 		defer cancel()
@@ -47,6 +51,23 @@ func (s *Service) ReserveBarrier(ctx context.Context) error {
 		return err
 	}
 	return syncutil.Sleep(ctx, delay)
+}
+
+// waitForEndOfRecovery returns nil once no recovery prevents cuts, and fails after safetyProgressTimeout.
+func (c *coordinator) waitForEndOfRecovery(ctx context.Context) error {
+	for deadline := c.getMonotonicTime() + safetyProgressTimeout; c.describeCluster().IsRecovering; {
+		if c.ctx.Err() != nil {
+			return system.ErrNotCoordinator
+		}
+		if c.getMonotonicTime() >= deadline {
+			return fmt.Errorf("the cluster takes no safety snapshot until its recovery has ended, which it has not within %v; "+
+				"see `stillpoint status` and `stillpoint shard recover --last-report`, and run the restore again afterwards", safetyProgressTimeout)
+		}
+		if err := syncutil.Sleep(ctx, adoptionPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CheckUploads fails unless this node can store an object in the cluster's repository.

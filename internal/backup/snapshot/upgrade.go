@@ -113,6 +113,13 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 	return snapshots, nil
 }
 
+// watchPartialFlags returns when the term ends. The adoption of missed statements can set MayLackPartialFlags during it.
+func (c *coordinator) watchPartialFlags() {
+	for c.ctx.Err() == nil && c.waitUntil(c.ctx, func() bool { return c.manager.GetHeader().MayLackPartialFlags }) == nil {
+		c.restorePartialFlags()
+	}
+}
+
 // restorePartialFlags returns once the catalog knows which snapshots of earlier releases are PARTIAL or kept points, or the term ends.
 func (c *coordinator) restorePartialFlags() {
 	for delay := catalogRetryInterval; c.getHeader().MayLackPartialFlags; delay = min(2*delay, time.Minute) {

@@ -15,3 +15,6 @@ a later entry, and the repetition of the fence, which is that entry, gave up sil
 The leader now waits until it has applied the entry.
 
 **Cost.** A restore is rolled back if a shard has no leader for 10 s between the fence and its repetition.
+
+**Open.** A replica that halts on damage during its replay is kept as it is, and its log is erased. If it is the only one, the salvage copy lacks its last writes and counts the shard as stale.
+`TestKnownIssueReplicaThatHaltsInItsReplayIsKeptWithoutItsLastWrites` shows it with an injected read error.

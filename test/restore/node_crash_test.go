@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -32,6 +33,40 @@ func TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog(t *testing.T) {
 	salvage := cluster.waitForRelease(operation.ID).Salvage
 	if cluster.expectCompleteSalvage(salvage, 16+keyCount); salvage.StaleShardCount > 0 {
 		t.Errorf("salvage = %+v, expected no stale shard", salvage)
+	}
+}
+
+// The damage ends before the salvage copy is written, so only the erased log can cause the loss.
+func TestKnownIssueReplicaThatHaltsInItsReplayIsKeptWithoutItsLastWrites(t *testing.T) {
+	cluster, emptyID, basePath := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
+	node := cluster.Nodes()[0]
+	cluster.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "0")
+	waitUntilStaged := cluster.blockAt(node, fault.Point{Name: "restore.coordinator." + string(restore.StateFencing)})
+	operation := cluster.startRestore(emptyID)
+	waitUntilStaged()
+	cluster.writeKeys(liveValue) // Staging has flushed the earlier writes.
+	cluster.blockAt(node, fault.Point{Name: "restore.member.keep"}, fault.Point{Name: snapshot.PointVerification, Action: fault.ActionFail})()
+	node.Kill()
+	flipBit(basePath)
+	node.Environment = append(slices.Clone(node.Environment),
+		fmt.Sprintf(`%s={"points":[{"name":"multiraft.replay","action":"fail","trigger_limit":1}]}`, fault.PlanVariable))
+	cluster.Must(node.Start())
+	salvage := cluster.waitForRelease(operation.ID).Salvage
+	output := cluster.MustRun("snapshot", "verify", "latest", "--allow-partial", "--repository", salvage.Repository, "--json")
+	var violation error
+	if count := clustertest.DecodeJSON[devcluster.Verification](t, output).KeyCount; count != 16+keyCount {
+		violation = fmt.Errorf("the salvage copy has %d keys and %d stale shards", count, salvage.StaleShardCount)
+	}
+	testkit.ExpectFailure(t, violation, "^the salvage copy has 16 keys and 1 stale shards$")
+}
+
+func TestDeletionOfAnUnreadSafetySnapshotFreesTheKeptData(t *testing.T) {
+	cluster, emptyID, _ := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
+	cluster.setVerificationFault(true)
+	operation := cluster.mustRestore(emptyID, "--replace")
+	cluster.MustRunAdmin("snapshot", "delete", operation.SafetySnapshotID)
+	if salvage := cluster.waitForRelease(operation.ID).Salvage; salvage != (restore.Salvage{}) {
+		t.Errorf("salvage = %+v, expected none", salvage)
 	}
 }
 

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -99,7 +100,9 @@ func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 	w.beginBatch()
 	for index, task := range tasks {
 		if fault.IsEnabled && task.locations != nil && task.Group != base.SystemGroup {
-			_ = fault.Inject("multiraft.replay") // Only a delay is meaningful here.
+			if err := fault.Inject("multiraft.replay"); err != nil {
+				return fmt.Errorf("%w: %w", base.ErrCorrupt, err)
+			}
 		}
 		if err := task.Load(w.pool.host.log.ReadAt); err != nil {
 			return err

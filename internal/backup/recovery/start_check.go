@@ -23,7 +23,7 @@ import (
 
 const (
 	// roundStartTimeout is how long a leader waits while no round runs, and roundEndTimeout how long it waits at most.
-	// Neither applies once a round has shown a new loss.
+	// Both count from the later of its election and its node's first lease. Neither applies once a round has shown a new loss.
 	roundStartTimeout = 5 * time.Second
 	roundEndTimeout   = checksumTimeout + roundStartTimeout
 	// openTimeCoordinator is no node. Its watermark is the Unix time in milliseconds at which the shard last began to serve without a round.
@@ -64,6 +64,8 @@ type startCheck struct {
 	gate *startGate
 	// electionTimes has the time at which this node was first seen to lead each closed group.
 	electionTimes map[base.GroupID]time.Time
+	// leaseTime is when this node was first seen to have a lease, or zero.
+	leaseTime time.Time
 	// queryTime is when the peers were last asked about all closed groups.
 	queryTime time.Time
 	// lastVerdict stays verdictMismatch until a round matches.
@@ -113,11 +115,20 @@ func (s *Service) endCheck(groups []base.GroupID) {
 	}
 }
 
-func (c *startCheck) runStep(ctx context.Context) {
-	current := c.Member.GetTopology()
+// hasTimedOut reports whether a leader elected at electionTime may serve without a round. Before its first lease, a node
+// serves no client, and delays the report that a round needs.
+func (c *startCheck) hasTimedOut(electionTime time.Time) bool {
 	timeout := roundStartTimeout
 	if c.lastVerdict == verdictRunning {
 		timeout = roundEndTimeout
+	}
+	return c.lastVerdict != verdictMismatch && !c.leaseTime.IsZero() && min(time.Since(electionTime), time.Since(c.leaseTime)) >= timeout
+}
+
+func (c *startCheck) runStep(ctx context.Context) {
+	current := c.Member.GetTopology()
+	if c.leaseTime.IsZero() && c.Member.CheckServing() == nil {
+		c.leaseTime = time.Now()
 	}
 	var ended, elected, expired []base.GroupID
 	c.leadsClosedGroup = false
@@ -133,7 +144,7 @@ func (c *startCheck) runStep(ctx context.Context) {
 		case !isServing || c.CopyMarker.IsSet():
 		case !wasElected:
 			c.electionTimes[group], elected = time.Now(), append(elected, group)
-		case time.Since(electionTime) >= timeout && c.lastVerdict != verdictMismatch:
+		case c.hasTimedOut(electionTime):
 			expired = append(expired, group)
 		default:
 			c.leadsClosedGroup = true

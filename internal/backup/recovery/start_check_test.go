@@ -28,6 +28,31 @@ func TestVerdictNeedsARoundOfThisGenerationAfterTheStart(t *testing.T) {
 	}
 }
 
+func TestStartCheckTimeoutCountsFromTheLaterOfElectionAndFirstLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		now := time.Now()
+		expired, longAgo := now.Add(-roundStartTimeout), now.Add(-time.Hour)
+		for name, test := range map[string]struct {
+			electionTime, leaseTime time.Time
+			lastVerdict             verdict
+			expected                bool
+		}{
+			"no lease":        {longAgo, time.Time{}, verdictUnknown, false},
+			"recent lease":    {longAgo, expired.Add(time.Millisecond), verdictUnknown, false},
+			"recent election": {expired.Add(time.Millisecond), longAgo, verdictUnknown, false},
+			"no round":        {expired, expired, verdictUnknown, true},
+			"running round":   {expired, expired, verdictRunning, false},
+			"endless round":   {longAgo, longAgo, verdictRunning, true},
+			"mismatch":        {longAgo, longAgo, verdictMismatch, false},
+		} {
+			c := startCheck{leaseTime: test.leaseTime, lastVerdict: test.lastVerdict}
+			if actual := c.hasTimedOut(test.electionTime); actual != test.expected {
+				t.Errorf("%s: hasTimedOut = %t, expected %t", name, actual, test.expected)
+			}
+		}
+	})
+}
+
 func TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed(t *testing.T) {
 	for name, test := range map[string]struct {
 		isClosedUntilRedo, hasPassedEarlierCheck bool

@@ -23,6 +23,8 @@ calls grows with the number of nodes. `status` counts a waiting shard as unavail
 
 **Cost.** If no round is possible, such a shard serves 5 s after its election, and 15 s after it if a round runs and does not end. A shard with one replica waits for a round at each restart.
 While a shard is down, bug 2008 is open again, with both gaps above. A move that an operator starts during the wait can also serve early.
+With round trips above the limit of the hold timeout, the round repeats its barrier for 10 s before it works without one. An independent model that tested restarts measured a restart of
+three nodes at 11.8 s with round trips of 40 ms, against 1.6 s before, and 13.3 s with 80 ms. With 24 ms, or with 40 ms and `--hold-timeout 90ms`, it took under 3 s. Each is three runs.
 
 **Rejected.** The comparison as a fallback while a shard is down: one lost shard would bring back the figures above, when the cluster is least able to bear them. A checksum of the
 shards that are up: the terms of a missing shard are only in the evidence. Waiting without a timeout: one lost shard would stop all others.

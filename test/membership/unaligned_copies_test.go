@@ -2,6 +2,8 @@ package membership
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -230,14 +232,28 @@ func TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum(t *testing.T) 
 		if err == nil {
 			t.Fatalf("the transaction's keys have the values %v, expected a refusal", values)
 		}
-		if strings.Contains(err.Error(), "is completing the transactions") {
+		if strings.Contains(err.Error(), "awaits the transaction checksum") {
 			return nil
 		}
 		return err
 	})
 	testkit.WaitUntil(t, "three unchecked shards in the status", func() bool { return getStatus(t, u.Cluster).UncheckedShardCount >= 3 })
+	testkit.WaitUntil(t, "/readyz to name the start check", func() bool {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+u.laterNode.AdminAddress+"/readyz", nil)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return false
+		}
+		body, _ := io.ReadAll(response.Body) // The next poll repeats the request.
+		_ = response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			t.Fatal("/readyz passes while the node's shards refuse clients, expected status 503")
+		}
+		return strings.Contains(string(body), "awaits the transaction checksum")
+	})
 	u.Must(u.unrelatedNode.Start())
 	u.expectValues("1", "1")
+	waitUntilReady(t, u.laterNode)
 }
 
 // A shard that stays down prevents the checksum round, and the others serve after a timeout.

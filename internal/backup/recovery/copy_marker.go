@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
@@ -88,13 +90,26 @@ func (m *CopyMarker) IsRedoPending(group base.GroupID) bool {
 // AwaitsStartCheck reports whether group refuses clients until a checksum round after the start of this node.
 func (m *CopyMarker) AwaitsStartCheck(group base.GroupID) bool { return m.gate.isClosed(group) }
 
+// CheckReady fails while one of replicas awaits its start check. It ignores one whose leader has joined the group since the
+// start of this node, because that leader never ends the check of a follower.
+func (m *CopyMarker) CheckReady(replicas []multiraft.ReplicaStatus) error {
+	for _, replica := range replicas {
+		if m.gate.isClosed(replica.Group) && slices.Contains(listReplicaNodes(m.gate.startTopology, replica.Group.Shard()), replica.Leader) {
+			return fmt.Errorf("%s awaits the transaction checksum after the restart of its replicas", replica.Group)
+		}
+	}
+	return nil
+}
+
 // CheckClientAccess is kv.Config.CheckClientAccess. After its redo, a shard that refuses clients still decides
 // transactions and takes part in cuts.
 func (m *CopyMarker) CheckClientAccess(group base.GroupID) error {
-	isSet := m.gate.isClosed(group) || m.IsSet() // Both are cleared after the topology has changed.
+	isClosed, isSet := m.gate.isClosed(group), m.IsSet() // Both are cleared after the topology has changed.
 	switch current := m.getTopology(); {
 	case isSet || current.IsRedoPending(group) || current.IsUnchecked(group):
 		return kv.ErrRedoPending
+	case isClosed:
+		return kv.ErrStartCheckPending
 	case current.IsRefusing(group):
 		return kv.ErrPartialTransactions
 	}

@@ -25,7 +25,10 @@ func (n *Node) checkReady() error {
 	case n.isStopping.Load():
 		return errors.New("this node is stopping")
 	}
-	return n.Member.CheckReady()
+	if err := n.Member.CheckReady(); err != nil {
+		return err
+	}
+	return n.CopyMarker.CheckReady(n.Member.Host.ListReplicas())
 }
 
 // openMember loads the node's identity.

@@ -78,9 +78,14 @@ func TestAcceptedMinorityFencesNoLaterNode(t *testing.T) {
 		c, store, later := newAcceptedChecker(t, base.MaxClusterVersion)
 		c.start.voterQuorum = 1
 		c.laterNodes.excludingVersion.Store(0)
-		writeLaterRecord(t, store, 1)
-		c.stopLaterNodes()
-		time.Sleep(laterRecordTimeout + time.Second)
+		for sequence := range uint64(20) {
+			writeLaterRecord(t, store, sequence+1)
+			if nodes := c.stopLaterNodes(); !slices.Equal(nodes, nodeIDs{2}) {
+				t.Fatalf("awaited nodes = %v after %d records, expected node 2", nodes, sequence+1)
+			}
+			time.Sleep(absenceRecordInterval)
+		}
+		time.Sleep(laterRecordTimeout)
 		if nodes := c.stopLaterNodes(); len(nodes) > 0 {
 			t.Errorf("awaited nodes = %v, expected none", nodes)
 		}

@@ -23,6 +23,11 @@ func (s Selector) ResolveUserSelector(ctx context.Context, selector, clusterID s
 	}
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // ResolveInSeries has checked it.
+	if selector == Latest {
+		if err := s.repository.checkNoLaterCutsElsewhere(ctx, manifest); err != nil {
+			return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
+		}
+	}
 	if !isTime || limit.Equal(maxTime) {
 		return manifest, err
 	}
@@ -75,12 +80,24 @@ func (s Selector) findNextCutInGap(ctx context.Context, previous Manifest, limit
 			next = RunEnd{ID: snapshot.ID, CutTime: snapshot.CutTime}
 		}
 	}
-	return next, search.repository.checkNoCutsElsewhere(ctx, previous, next, successorIDs)
+	return next, search.repository.checkNoCutsElsewhere(ctx, previous, next, successorIDs, ErrTimeInGap)
 }
 
-// checkNoCutsElsewhere returns ErrTimeInGap if the cluster has written to another repository between its consecutive cuts previous
+// errNewerSnapshotElsewhere means that Latest may stand for a snapshot that this repository lacks.
+var errNewerSnapshotElsewhere = errors.New("the newest snapshot may be in another repository")
+
+// checkNoLaterCutsElsewhere returns errNewerSnapshotElsewhere if the cluster has changed to this repository after latest, from one with later cuts.
+func (r *Repository) checkNoLaterCutsElsewhere(ctx context.Context, latest Manifest) error {
+	successorIDs, err := r.ListSuccessors(ctx, getClusterID(latest.ID))
+	if err != nil {
+		return err
+	}
+	return r.withoutSignatureChecks().checkNoCutsElsewhere(ctx, latest, RunEnd{CutTime: maxTime}, successorIDs, errNewerSnapshotElsewhere)
+}
+
+// checkNoCutsElsewhere returns refusal if the cluster has written to another repository between its consecutive cuts previous
 // and next in this one. successorIDs has the series of this repository that follow previous.
-func (r *Repository) checkNoCutsElsewhere(ctx context.Context, previous Manifest, next RunEnd, successorIDs []string) error {
+func (r *Repository) checkNoCutsElsewhere(ctx context.Context, previous Manifest, next RunEnd, successorIDs []string, refusal error) error {
 	for _, series := range successorIDs {
 		start, err := r.readSeriesStart(ctx, series)
 		if err != nil && !isUnusable(err) {
@@ -99,7 +116,7 @@ func (r *Repository) checkNoCutsElsewhere(ctx context.Context, previous Manifest
 			return err
 		} else if err == nil && head.LacksCut(left.LastCut) {
 			return fmt.Errorf("%w: the last cut before it in this repository is %s, cut at %s, but until %s the cluster then wrote series %.100s to the repository %.200q; give that repository, or an id",
-				ErrTimeInGap, previous.ID, previous.CutTime.Format(time.RFC3339), start.Time.Format(time.RFC3339), left.Series, left.Repository)
+				refusal, previous.ID, previous.CutTime.Format(time.RFC3339), start.Time.Format(time.RFC3339), left.Series, left.Repository)
 		}
 	}
 	return nil

@@ -106,6 +106,14 @@ func TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts(t *testing.T) {
 		if err := c.target.WriteSeriesStart(t.Context(), SeriesStart{Series: moved.id, Time: startTime.Add(time.Hour), Predecessors: []Predecessor{left}}); err != nil {
 			t.Fatal(err)
 		}
+		if err := c.target.MarkCluster(t.Context(), moved.id); err != nil {
+			t.Fatal(err)
+		}
+		if isOutdated {
+			c.expectRefusal(Latest, errNewerSnapshotElsewhere, left.Repository)
+		} else {
+			c.expectResolved(Latest, copied)
+		}
 		moved.publishCutAt(KindScheduled, startTime.Add(time.Hour), func(*Cut) {})
 		if selector := formatTimeSelector(startTime.Add(20 * time.Minute)); isOutdated {
 			c.expectRefusal(selector, ErrTimeInGap, left.Repository)

@@ -87,9 +87,10 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 			restartServers(syscall.SIGKILL, survivor)
 		})
 	}
+	interruptDelay := rand.N(recoveryDuration)
 	if interrupt != nil {
 		restart.Go(func() {
-			time.Sleep(rand.N(recoveryDuration))
+			time.Sleep(interruptDelay)
 			interrupt(servers[len(lostServers):])
 		})
 	}
@@ -99,10 +100,10 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 	}
 	// A survivor that crashes before it has heard the lagging one again has had its last contact only with lost servers.
 	var mayWait []*server
-	if interrupt != nil && lagSignal != syscall.SIGCONT {
+	if interrupt != nil && lagSignal != syscall.SIGCONT && interruptDelay < contactDuration {
 		mayWait = servers[len(lostServers)+1:]
 	}
-	result := c.retryRecovery(arguments, status, mayWait)
+	result := c.retryRecovery(arguments, status, mayWait, lostServers)
 	restart.Wait()
 	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && (hasRestart || interrupt != nil) {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.

@@ -28,7 +28,7 @@ type pendingAttempt struct {
 	set record.WriteSet
 }
 
-// listPendingAttempts reads records, a state of shard. uncheckedIDs has the intents without a write set, which an earlier release has coordinated.
+// listPendingAttempts reads records, a state of shard. uncheckedIDs has the intents without a write set, which are of an earlier release or a very wide transaction.
 func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount int) (attempts []pendingAttempt, uncheckedIDs []TransactionID, err error) {
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	votes, err := kv.ReadVotes(records, startSlot)

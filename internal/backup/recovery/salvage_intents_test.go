@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -91,4 +93,24 @@ func TestSalvageCopyFindsTheParticipantsOfEachIntentOfALargeTransaction(t *testi
 			t.Errorf("shards with an intent = %v, expected all %d", hadIntent, len(c.nodes))
 		}
 	})
+}
+
+// Only three shards of a transaction of over 64 keep its write set, and here none of those has been asked.
+func TestKnownIssueSalvageCopyCannotCheckAnIntentWithoutAWriteSet(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c, sent := newRedoCluster(t, 0), parsePayment("{b}1 INCRBY {c} 5")
+		action := kv.Action{Kind: kv.ActionPrepare, Key: kv.NewAttemptKey(sent.id, record.Attempt{Term: 1, Sequence: 1}, 1), ID: sent.id}
+		action.Operations = kv.AppendTransactionOperation(nil, &sent.operations[0], 0)
+		_, err := c.executeCommand(base.NewGroupID(1, 2), kv.AppendAction(nil, &action))
+		c.mustSucceed(err)
+		c.mustSucceed(c.readShard(base.NewGroupID(1, 2), func(records record.Scanner) error {
+			attempts, _, err := listPendingAttempts(records, 2, len(c.nodes))
+			if len(attempts) == 0 {
+				violation = errors.New("no participant is asked about the intent")
+			}
+			return err
+		}))
+	})
+	testkit.ExpectFailure(t, violation, "no participant is asked")
 }

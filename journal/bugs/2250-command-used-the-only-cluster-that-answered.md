@@ -12,7 +12,10 @@ have left. If a silent address is not among them, by name or by IP address, and 
 **Rejected.** Refusing whenever an address is silent blocks every incident. A majority of the addresses is absent exactly when `shard recover` is needed. Members alone do not
 suffice, because the lost nodes have left by the runbook's next command. Commands that only read keep working, with a warning, so that `status` can show the id.
 
-**Cost.** One more request while an address is silent. Without `--cluster`, a change is refused if a dead node is listed under a tunnel's address, under its address
+**A regression of the first version.** It refused `shard recover` and `restore` beside dead nodes whenever the operator reached the nodes at other addresses than the advertised ones. Two earlier bug scripts showed that.
+If the answering node's own address is unknown, an unknown silent one proves nothing, so the command only warns (`TestSilentAddressIsAcceptedIfTheClusterIsReachedThroughTunnels`).
+
+**Cost.** One more request while an address is silent. Without `--cluster`, a change is refused if a dead node is listed under a tunnel's address beside direct ones, under its address
 from before a move, or if it left under 0.3.0. The message names the flag. The topology has one more document, which earlier releases pass on unread.
 
 **Tests.** admin `TestSilentAddressMustBeKnownToTheClusterThatAnswers`; security `TestCommandsRefuseAClusterThatDoesNotKnowADeadAddress` and `TestCommandsAcceptTheAddressesOfDeadAndRemovedNodes`.

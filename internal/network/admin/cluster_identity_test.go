@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,12 @@ import (
 var postClusterID = Route[Empty, string]{Method: http.MethodPost, Path: "/v1/cluster", Role: auth.RoleAny}
 
 func startClusterMember(t *testing.T, getClusterID func() string, knownAddresses ...string) (address string) {
-	server, listener := NewServer(Options{GetClusterID: getClusterID, ListAdminAddresses: func() []string { return knownAddresses }}), listenOnLoopback(t)
+	listener := listenOnLoopback(t)
+	return serveClusterMember(t, listener, getClusterID, append(knownAddresses, listener.Addr().String()))
+}
+
+func serveClusterMember(t *testing.T, listener net.Listener, getClusterID func() string, knownAddresses []string) (address string) {
+	server := NewServer(Options{GetClusterID: getClusterID, ListAdminAddresses: func() []string { return knownAddresses }})
 	postClusterID.Handle(server, func(context.Context, Empty) (string, error) { return getClusterID(), nil })
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
@@ -92,6 +98,15 @@ func TestSilentAddressMustBeKnownToTheClusterThatAnswers(t *testing.T) {
 				t.Errorf("response = %q, %v; expected a refusal: %t", response, err, test.isRefused)
 			}
 		})
+	}
+}
+
+func TestSilentAddressIsAcceptedIfTheClusterIsReachedThroughTunnels(t *testing.T) {
+	t.Parallel()
+	tunnel := serveClusterMember(t, listenOnLoopback(t), func() string { return "production" }, []string{"127.0.0.1:1", "127.0.0.1:2"})
+	response, err := postClusterID.Call(t.Context(), newTestClient(t, ClientOptions{}, tunnel, listenWithoutAnswering(t)), Empty{})
+	if response != "production" || err != nil {
+		t.Errorf("response = %q, %v; expected production", response, err)
 	}
 }
 

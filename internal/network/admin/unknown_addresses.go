@@ -32,15 +32,20 @@ func (c *Client) RefuseUnknownAddresses() { c.refusesUnknownAddresses.Store(true
 func (c *Client) SelectCluster(id string) { c.bindToCluster(id, nil) }
 
 // checkSilentAddresses asks the node at index about the addresses that have not named the client's cluster.
-// If one is unknown to it, a POST fails with ErrWrongCluster, and the first GET logs a warning.
+// If one is unknown to it, a POST fails with ErrWrongCluster, and the first GET logs a warning. So does a POST if that
+// node's own address is unknown too.
 func (c *Client) checkSilentAddresses(ctx context.Context, index int, method string) error {
 	bound, isRefused := c.cluster.Load(), method != http.MethodGet || c.refusesUnknownAddresses.Load()
 	if bound == nil || len(bound.silentIndexes) == 0 || c.options.AcceptsUnknownAddresses || !isRefused && c.hasWarned.Load() {
 		return nil
 	}
-	unknownIndexes, err := c.findUnknownAddresses(ctx, index, bound.silentIndexes)
+	unknownIndexes, err := c.findUnknownAddresses(ctx, index, slices.Concat(bound.silentIndexes, []int{index}))
 	if err != nil {
 		return err
+	}
+	// If the node that answers is unknown too, the client uses other addresses than the cluster, as through tunnels.
+	if last := len(unknownIndexes) - 1; last >= 0 && unknownIndexes[last] == index {
+		unknownIndexes, isRefused = unknownIndexes[:last], false
 	}
 	if isRefused {
 		// A slow or joining node gets the whole probeTimeout.

@@ -28,6 +28,7 @@ func (s singleCoreStore) SubmitWithin(maxReadBytes int, requests ...*kv.Request)
 func TestKnownIssueFloodOfReadsDelaysALightClient(t *testing.T) {
 	var violation error
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		synctest.Wait() // The goroutines of the server read what Attach replaces.
 		f.server.Attach(f.cluster, singleCoreStore{f.store, make(chan struct{}, 1)}, fakeTransactions{f.store}, f.pacer)
 		light := f.connect()
 		measureRead := func() time.Duration {

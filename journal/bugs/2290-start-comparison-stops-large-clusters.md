@@ -32,5 +32,7 @@ shards that are up: the terms of a missing shard are only in the evidence. Waiti
 **Tests.** `TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestVerdictNeedsARoundOfThisGenerationAfterTheStart` and `TestShardThatAwaitsItsStartCheckIsUncheckedAndUnavailable`.
 No test restarts a large cluster.
 
+An independent model saw a restart of all nodes without a repository take 26.5 s, against 21.7 s with 0.3.0, in one run each.
+
 **On 400 processes** with 12,000 shards and 32 cores, writes succeeded 12 s after the restart in two runs, against 10 and 13 s before the comparison, and not within 175 s with it.
 In both runs, nodes logged that shards served before the checksum, because no round had started within 5 s. So at that size the wait does not close bug 2008.

@@ -1,4 +1,4 @@
-# 2361: Resends of failing uploads kept the fence for 60 s
+# 2361: Resends of failing uploads kept the fence for 60 s (open)
 
 **Found by** an independent model that tested the fixes of restores.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Since the fix of bug 2310 a running export is progress of a safety snapshot, and the export counted each resend of a request body.
 
-**Fix.** An upload of fenced shards reports only the bytes beyond the furthest offset that a try of the request has reached. The same case now refuses clients for 15 s. Other uploads still count resends, because no client waits for them.
+**Failed attempt** (8dbec32d, undone). An upload of fenced shards reported only the bytes beyond the furthest offset of an earlier try, and the same case refused clients for 15 s.
+An independent model then showed that a single 503 on a link of 200 kB/s failed a restore that 0.3.0 completes. That is worse than the longer refusal. Counting only the first resend has not been tried.
 
-**Test.** `TestResentBytesAreProgressUnlessTheContextExcludesThem` covers the driver. Its use behind the fence was checked on real processes, and has no test of its own.
-
-**Cost.** A restore fails if the uploads of a node only repeat requests for 15 s.
+**Test.** The expected failure `TestKnownIssueResendsOfAFailingUploadCountAsProgress` covers the driver.

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptrace"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,45 +21,6 @@ func reportTransferProgress(ctx context.Context) {
 	if onProgress, _ := ctx.Value(progressKey{}).(func()); onProgress != nil {
 		onProgress()
 	}
-}
-
-type resendProgressKey struct{}
-
-// WithoutResendProgress returns a context in which the bytes that an earlier try of an S3 request has sent are not
-// reported to the onProgress of WithTransferProgress again.
-func WithoutResendProgress(ctx context.Context) context.Context {
-	return context.WithValue(ctx, resendProgressKey{}, true)
-}
-
-// sentOffsetKey is the context key of the *sentOffset of a request.
-type sentOffsetKey struct{}
-
-// sentOffset is the furthest offset in a request body that any try has reached.
-type sentOffset struct {
-	mutex sync.Mutex
-	value int64
-}
-
-// trackSentOffset returns the context for all tries of one request.
-func trackSentOffset(ctx context.Context) context.Context {
-	if ctx.Value(resendProgressKey{}) == nil {
-		return ctx
-	}
-	return context.WithValue(ctx, sentOffsetKey{}, new(sentOffset))
-}
-
-// reportSentBytes is reportTransferProgress for a try that has sent its body up to offset.
-func reportSentBytes(ctx context.Context, offset int64) {
-	if sent, isTracked := ctx.Value(sentOffsetKey{}).(*sentOffset); isTracked {
-		sent.mutex.Lock()
-		isResent := offset <= sent.value
-		sent.value = max(sent.value, offset)
-		sent.mutex.Unlock()
-		if isResent {
-			return
-		}
-	}
-	reportTransferProgress(ctx)
 }
 
 // maxUnsentBytes bounds what a socket accepts beyond the data in flight.

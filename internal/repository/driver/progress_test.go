@@ -2,6 +2,7 @@ package driver_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -24,34 +26,30 @@ func TestS3UploadReportsProgressWhileCommitSendsItsBuffer(t *testing.T) {
 	}
 }
 
-func TestResentBytesAreProgressUnlessTheContextExcludesThem(t *testing.T) {
+// A restore refuses clients for as long as its safety snapshot reports progress.
+func TestKnownIssueResendsOfAFailingUploadCountAsProgress(t *testing.T) {
 	setStaticCredentials(t)
-	for _, excludesResends := range []bool{false, true} {
-		var tryCount, firstReportCount, laterReportCount atomic.Int64
-		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			_, _ = io.Copy(io.Discard, request.Body)
-			if request.URL.Path == "/bucket/object" && tryCount.Add(1) < 3 {
-				response.WriteHeader(http.StatusServiceUnavailable)
-			}
-		}))
-		t.Cleanup(server.Close)
-		store, err := driver.OpenWithAccount(t.Context(), "s3://bucket?region=us-east-1&endpoint="+server.URL, nil)
-		mustSucceed(t, err)
-		ctx := driver.WithTransferProgress(t.Context(), func() {
-			if tryCount.Load() == 0 {
-				firstReportCount.Add(1)
-			} else {
-				laterReportCount.Add(1)
-			}
-		})
-		if excludesResends {
-			ctx = driver.WithoutResendProgress(ctx)
+	var tryCount, laterReportCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if request.URL.Path == "/bucket/object" && tryCount.Add(1) < 3 {
+			response.WriteHeader(http.StatusServiceUnavailable)
 		}
-		mustSucceed(t, driver.WriteObject(ctx, store, "object", make([]byte, 1<<20)))
-		if firstReportCount.Load() == 0 || (laterReportCount.Load() == 0) != excludesResends {
-			t.Errorf("excludesResends = %t: %d reports in the first try, and %d in later ones", excludesResends, firstReportCount.Load(), laterReportCount.Load())
+	}))
+	t.Cleanup(server.Close)
+	store, err := driver.OpenWithAccount(t.Context(), "s3://bucket?region=us-east-1&endpoint="+server.URL, nil)
+	mustSucceed(t, err)
+	ctx := driver.WithTransferProgress(t.Context(), func() {
+		if tryCount.Load() >= 2 {
+			laterReportCount.Add(1)
 		}
+	})
+	mustSucceed(t, driver.WriteObject(ctx, store, "object", make([]byte, 1<<20)))
+	var violation error
+	if laterReportCount.Load() > 0 {
+		violation = errors.New("the second resend has reported progress")
 	}
+	testkit.ExpectFailure(t, violation, "^the second resend has reported progress$")
 }
 
 func TestReadReportsProgressBeforeItEnds(t *testing.T) {

@@ -122,7 +122,6 @@ func WithStallTimeout(ctx context.Context, timeout time.Duration) context.Contex
 // the SDK's retries, which cover neither a response body nor a server that stops responding. No call is
 // running when it returns.
 func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrder, try func(context.Context) (Output, error)) (output Output, tryCount int, err error) {
-	ctx = trackSentOffset(ctx)
 	minStallTimeout, _ := ctx.Value(stallTimeoutKey{}).(time.Duration)
 	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: max(stallTimeout, minStallTimeout)}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
@@ -224,19 +223,14 @@ func (c observedClient) Do(request *http.Request) (*http.Response, error) {
 	if !isObserved {
 		return c.HTTPClient.Do(request)
 	}
-	onRead := func(int) {
+	onRead := func() {
 		hasProgress.Store(true)
 		reportTransferProgress(ctx)
 	}
 	request.Header.Set("Accept-Encoding", "identity")
 	if request.ContentLength > maxUnobservedBytes {
 		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: limitUnsentBytes}))
-		var offset int64
-		request.Body = observedBody{request.Body, func(byteCount int) {
-			hasProgress.Store(true)
-			offset += int64(byteCount)
-			reportSentBytes(ctx, offset)
-		}}
+		request.Body = observedBody{request.Body, onRead}
 		if bytesPerSecond, isLimited := ctx.Value(sendRateKey{}).(float64); isLimited {
 			request.Body = &pacedBody{ReadCloser: request.Body, bytesPerSecond: bytesPerSecond}
 		}
@@ -250,13 +244,13 @@ func (c observedClient) Do(request *http.Request) (*http.Response, error) {
 
 type observedBody struct {
 	io.ReadCloser
-	onRead func(byteCount int)
+	onRead func()
 }
 
 func (b observedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if count > 0 {
-		b.onRead(count)
+		b.onRead()
 	}
 	return count, err
 }

@@ -122,7 +122,7 @@ func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVe
 			return inventory{}, err
 		}
 	}
-	logs, err := s.ListLocalLogs(current)
+	current, logs, err := listSettledLogs(ctx, s.GetID(), knownVersion, s.GetTopology, s.ListLocalLogs)
 	return inventory{Delta: current.EncodeDelta(knownVersion), Logs: logs}, err
 }
 

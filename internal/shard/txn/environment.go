@@ -71,6 +71,11 @@ func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {
 	return e.Transport.IsSuspected(transport.LaneTransaction, node)
 }
 
+// IsPathSlow implements pathDelaySource.
+func (e *nodeEnvironment) IsPathSlow(node base.NodeID) bool {
+	return e.Transport.IsPathSlow(transport.LaneTransaction, node)
+}
+
 func (e *nodeEnvironment) GetServingTerm(group base.GroupID) (uint64, bool) {
 	local := e.findLocalReplica(group)
 	return local.term, local.serving != nil

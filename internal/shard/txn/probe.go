@@ -13,7 +13,7 @@ import (
 // The timeouts of a probe count ticks, which a node that is itself stalled does not run.
 const (
 	// A plain read is refused at tick minProbeTickCount, which is within 100 ms. On a slow network or a busy
-	// shard it waits for probeRoundTripCount times the duration of its shard's quorum check.
+	// shard it waits for probeRoundTripCount times the duration of its shard's quorum check, and while the path to a home is slow.
 	minProbeTickCount, probeRoundTripCount = 4, 8
 	// maxProbeTickCount bounds that wait, and is the timeout of a read-only transaction.
 	maxProbeTickCount = 20
@@ -163,8 +163,10 @@ func (p *prober) tickProbe(number uint64) {
 	if p.now < p.slownessEndTime {
 		running.tickLimit = maxProbeTickCount
 	}
+	// The path is polled before the timeout, because its measurement takes until then.
+	hasSlowHome := running.tickCount >= probeResendTickCount && running.tickLimit < maxProbeTickCount && p.hasSlowHome(running)
 	switch {
-	case running.tickCount >= running.tickLimit:
+	case running.tickCount >= running.tickLimit && (!hasSlowHome || running.tickCount >= maxProbeTickCount):
 		delete(p.probes, number)
 		for index := range running.intents {
 			if !running.isAnswered[index] && running.isPlainRead {
@@ -182,6 +184,28 @@ func (p *prober) tickProbe(number uint64) {
 		p.nextSweepTime = p.now + probeSweepInterval
 		p.probeAllIntents(running.tickLimit)
 	}
+}
+
+// pathDelaySource is an Environment that tells a slow path from a frozen node.
+type pathDelaySource interface {
+	// IsPathSlow reports whether node keeps sending, but answers late. It may start a ping.
+	IsPathSlow(node base.NodeID) bool
+}
+
+// hasSlowHome reports whether an answer that running lacks is still on a slow path.
+func (p *prober) hasSlowHome(running *probe) (isSlow bool) {
+	source, isSource := p.Environment.(pathDelaySource)
+	if !isSource {
+		return false
+	}
+	var polled []base.NodeID
+	for index := range running.intents {
+		home := p.findLeader(findGroup(running.group, running.intents[index].Key.Slot, p.GetShardCount()))
+		if !running.isAnswered[index] && home != 0 && !slices.Contains(polled, home) {
+			polled, isSlow = append(polled, home), source.IsPathSlow(home) || isSlow
+		}
+	}
+	return isSlow
 }
 
 // measureRoundTrip lowers the timeout of running after a quorum check of its shard.

@@ -230,7 +230,35 @@ func TestSeparatePausesOfAHomeDoNotExtendTheTimeoutOfProbes(t *testing.T) {
 	}
 }
 
-// Within 100 ms, a link that has just become slow cannot be told from a frozen node.
+// slowPathNode reports a slow path to slowNode.
+type slowPathNode struct {
+	*testNode
+	slowNode base.NodeID
+}
+
+func (n slowPathNode) IsPathSlow(node base.NodeID) bool { return node == n.slowNode }
+
+func TestFirstProbeWaitsOnlyForAHomeThatKeepsSendingOnASlowPath(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowNode           base.NodeID
+		delay, maxDuration time.Duration
+		expectedErr        error
+	}{
+		"slow home":       {1, 200 * time.Millisecond, 300 * time.Millisecond, nil},
+		"no answer":       {1, time.Second, maxProbeTickCount * TickInterval, kv.ErrUndecided},
+		"other slow node": {3, 200 * time.Millisecond, minProbeTickCount * TickInterval, kv.ErrUndecided},
+	} {
+		c := newTestCluster(t, 0, 3)
+		reader := c.nodes[1]
+		reader.core = NewCore(reader.id, slowPathNode{reader, test.slowNode}, testRetention)
+		reader.machine.HandleEvents = reader.core.HandleEvents
+		if duration, err := probeSlowHome(c.nodes[0], reader, test.delay); !errors.Is(err, test.expectedErr) || duration > test.maxDuration {
+			t.Errorf("%s: probe error = %v after %v, expected %v within %v", name, err, duration, test.expectedErr, test.maxDuration)
+		}
+	}
+}
+
+// A link that delivers nothing within the timeout of a probe cannot be told from a frozen node.
 func TestKnownIssueFirstReadBehindANewlySlowLinkIsRefused(t *testing.T) {
 	c := newTestCluster(t, 0, 3)
 	_, err := probeSlowHome(c.nodes[0], c.nodes[1], 120*time.Millisecond)

@@ -16,5 +16,19 @@ The leader now waits until it has applied the entry.
 
 **Cost.** A restore is rolled back if a shard has no leader for 10 s between the fence and its repetition.
 
-**Open.** A replica that halts on damage during its replay is kept as it is, and its log is erased. If it is the only one, the salvage copy lacks its last writes and counts the shard as stale.
-`TestKnownIssueReplicaThatHaltsInItsReplayIsKeptWithoutItsLastWrites` shows it with an injected read error.
+## A replica that halts in that replay
+
+**Found by** a review of the first fix, which showed it with an injected read error.
+
+**Symptom.** The salvage copy of a sole replica had 16 of 416 keys, and no other copy of the remaining 400 was left.
+
+**Cause.** A halted replica counted as having applied its log. It was kept as it was, and its log was erased. The rule that saves a replica before its erasure trusted the
+safety snapshot for each shard that had logged the fence.
+
+**Fix.** Before it is kept, a halted replica replays its log once more, which completes it after a passing read error. Once only, because a failing read can outlast the wait,
+and would then block the erasure for ever. And while a safety snapshot is unverified, each damaged replaced replica is saved to `replaced/` with its log applied, like that of a lost shard.
+
+**Tests.** `TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog` (one read error), `TestReplacedReplicaThatCannotReplayItsLogIsSavedWithItsLastWrites` and
+`TestDamagedReplacedReplicaIsSavedUntilTheSafetySnapshotIsVerified`.
+
+**Cost.** A damaged replica leaves a file in `replaced/` even if its peers are intact. With lasting damage, the last writes are in that file and not in the salvage copy, which counts the shard as stale or missing.

@@ -1,7 +1,10 @@
 package restore_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,13 +13,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-// The replay outlasts the first attempt to keep the replica, so the test also covers the repetition.
-func TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog(t *testing.T) {
+// crashAtSwitch restores over a sole replica whose last writes are only in its log, and damages the safety snapshot. The node
+// crashes before it keeps that replica, and restarts with replayFault. It returns once the kept data has been released.
+func crashAtSwitch(t *testing.T, replayFault fault.Point) (testCluster, restore.Salvage) {
 	cluster, emptyID, basePath := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
 	node := cluster.Nodes()[0]
 	cluster.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "0")
@@ -27,37 +30,45 @@ func TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog(t *testing.T) {
 	cluster.blockAt(node, fault.Point{Name: "restore.member.keep"}, fault.Point{Name: snapshot.PointVerification, Action: fault.ActionFail})()
 	node.Kill()
 	flipBit(basePath)
-	node.Environment = append(slices.Clone(node.Environment),
-		fmt.Sprintf(`%s={"points":[{"name":"multiraft.replay","action":"sleep","duration":%d,"trigger_limit":1}]}`, fault.PlanVariable, 6*time.Second))
+	replayFault.Name = "multiraft.replay"
+	plan, err := json.Marshal(fault.Plan{Points: []fault.Point{replayFault}})
+	cluster.Must(err)
+	node.Environment = append(slices.Clone(node.Environment), fault.PlanVariable+"="+string(plan))
 	cluster.Must(node.Start())
-	salvage := cluster.waitForRelease(operation.ID).Salvage
-	if cluster.expectCompleteSalvage(salvage, 16+keyCount); salvage.StaleShardCount > 0 {
-		t.Errorf("salvage = %+v, expected no stale shard", salvage)
+	return cluster, cluster.waitForRelease(operation.ID).Salvage
+}
+
+func TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog(t *testing.T) {
+	for name, replayFault := range map[string]fault.Point{
+		// The replay outlasts the first attempt to keep the replica, so this also covers the repetition.
+		"slow replay":    {Action: fault.ActionSleep, Duration: 6 * time.Second, TriggerLimit: 1},
+		"one read error": {Action: fault.ActionFail, TriggerLimit: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, salvage := crashAtSwitch(t, replayFault)
+			if cluster.expectCompleteSalvage(salvage, 16+keyCount); salvage.StaleShardCount > 0 {
+				t.Errorf("salvage = %+v, expected no stale shard", salvage)
+			}
+		})
 	}
 }
 
-// The damage ends before the salvage copy is written, so only the erased log can cause the loss.
-func TestKnownIssueReplicaThatHaltsInItsReplayIsKeptWithoutItsLastWrites(t *testing.T) {
-	cluster, emptyID, basePath := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
-	node := cluster.Nodes()[0]
-	cluster.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "0")
-	waitUntilStaged := cluster.blockAt(node, fault.Point{Name: "restore.coordinator." + string(restore.StateFencing)})
-	operation := cluster.startRestore(emptyID)
-	waitUntilStaged()
-	cluster.writeKeys(liveValue) // Staging has flushed the earlier writes.
-	cluster.blockAt(node, fault.Point{Name: "restore.member.keep"}, fault.Point{Name: snapshot.PointVerification, Action: fault.ActionFail})()
-	node.Kill()
-	flipBit(basePath)
-	node.Environment = append(slices.Clone(node.Environment),
-		fmt.Sprintf(`%s={"points":[{"name":"multiraft.replay","action":"fail","trigger_limit":1}]}`, fault.PlanVariable))
-	cluster.Must(node.Start())
-	salvage := cluster.waitForRelease(operation.ID).Salvage
-	output := cluster.MustRun("snapshot", "verify", "latest", "--allow-partial", "--repository", salvage.Repository, "--json")
-	var violation error
-	if count := clustertest.DecodeJSON[devcluster.Verification](t, output).KeyCount; count != 16+keyCount {
-		violation = fmt.Errorf("the salvage copy has %d keys and %d stale shards", count, salvage.StaleShardCount)
+func TestReplacedReplicaThatCannotReplayItsLogIsSavedWithItsLastWrites(t *testing.T) {
+	cluster, salvage := crashAtSwitch(t, fault.Point{Action: fault.ActionFail})
+	if salvage.StaleShardCount != 1 {
+		t.Errorf("salvage = %+v, expected one stale shard", salvage)
 	}
-	testkit.ExpectFailure(t, violation, "^the salvage copy has 16 keys and 1 stale shards$")
+	clustertest.WaitUntil(t, func() error {
+		paths, _ := filepath.Glob(filepath.Join(cluster.Nodes()[0].DataDirectory, "replaced", "shard-*"))
+		if len(paths) != 1 {
+			return fmt.Errorf("replaced/ has %v, expected one file", paths)
+		}
+		dump, err := os.ReadFile(paths[0])
+		if count := strings.Count(string(dump), `"`+liveValue+`"`); err == nil && count != keyCount {
+			err = fmt.Errorf("%s has %d of the last writes, expected %d", paths[0], count, keyCount)
+		}
+		return err
+	})
 }
 
 func TestDeletionOfAnUnreadSafetySnapshotFreesTheKeptData(t *testing.T) {

@@ -27,7 +27,8 @@ func (s *Service) keepReplacedGenerations(current *topology.Topology) error {
 }
 
 // keepGeneration keeps the local replicas of generation once they have applied their committed entries. Until then only
-// their logs, which are erased with them, have the last writes.
+// their logs, which are erased with them, have the last writes. A replica that damage keeps from applying them is saved before
+// its erasure; see system.MustSaveReplica.
 func (s *Service) keepGeneration(generation base.Generation) error {
 	if err := fault.Inject("restore.member.keep"); err != nil {
 		return err

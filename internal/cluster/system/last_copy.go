@@ -62,6 +62,10 @@ func MustSaveReplica(current *topology.Topology, replica multiraft.ReplicaStatus
 		isUnchosenSurvivor := shard.RecoverySource == "" && len(replica.Voters) > 0
 		return isReplaced && (replica.IsDamaged || isUnchosenSurvivor)
 	}
+	// The safety snapshot is not verified yet, and the kept files of a damaged replica may lack what its log has.
+	if replica.IsDamaged && HasKeptGenerations(current) {
+		return true
+	}
 	for _, replaced := range listReplacedGenerations(current) {
 		if replaced.Generation == group.Generation() {
 			return slices.Contains(replaced.UnavailableShards, group.Shard())

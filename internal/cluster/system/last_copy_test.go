@@ -34,3 +34,21 @@ func TestOnlyReplicasOfShardsThatLoggedTheFenceAreErasedUnsaved(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedReplacedReplicaIsSavedUntilTheSafetySnapshotIsVerified(t *testing.T) {
+	editor := placementtest.NewTopology(3).Edit()
+	update := Update{Replacement: &Replacement{}, Layout: &topology.Layout{Generation: 2, Shards: [][]base.NodeID{{1, 2, 3}}}}
+	if err := update.EditTopology(editor); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		keptGenerations     string
+		isDamaged, expected bool
+	}{{`[{"generation":1}]`, true, true}, {`[{"generation":1}]`, false, false}, {`[]`, true, false}} {
+		editor.SetDocument(KeptGenerationsKey, []byte(test.keptGenerations))
+		replica := multiraft.ReplicaStatus{Group: base.NewGroupID(1, 1), IsDamaged: test.isDamaged}
+		if actual := MustSaveReplica(editor.Topology, replica, true); actual != test.expected {
+			t.Errorf("MustSaveReplica = %t for %+v", actual, test)
+		}
+	}
+}

@@ -9,8 +9,19 @@ import (
 )
 
 // WaitUntilApplied returns once the local replica of group has applied each entry that it knew to be committed at the
-// call. After a restart, that includes the replay of its log. It returns nil for a replica that is absent or halted.
+// call. After a restart, that includes the replay of its log. A halted replica gets one more try. It returns nil for a
+// replica that is absent or stays halted.
 func (h *Host) WaitUntilApplied(ctx context.Context, group base.GroupID) error {
+	if err := h.waitUntilAppliedOrHalted(ctx, group); err != nil {
+		return err
+	}
+	if err := h.resumeReplica(group); err != nil {
+		return err
+	}
+	return h.waitUntilAppliedOrHalted(ctx, group)
+}
+
+func (h *Host) waitUntilAppliedOrHalted(ctx context.Context, group base.GroupID) error {
 	hosted := h.replicas.get(group)
 	for commitIndex := h.getApplicableIndex(group); hosted != nil; {
 		appliedIndex := max(hosted.storage.GetApplied().Index, bootstrapIndex)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -43,4 +44,49 @@ func (h *Host) loadHaltedEntries(group base.GroupID) (*ApplyTask, error) {
 		h.config.Logger.Error("the log of a damaged replica is unreadable too", "group", group, "error", err)
 	}
 	return task, h.lifetime.Err()
+}
+
+// resumeReplica makes a halted replica of group apply its committed entries again, as a restart would. The replica stays
+// damaged, and halts again if the damage recurs. It is resumed only once, because each failing read can take long.
+func (h *Host) resumeReplica(group base.GroupID) error {
+	if !h.isReplicaHalted(group) { // An intact replica does not wait for the lock.
+		return nil
+	}
+	defer h.replicas.lockLifecycle(group)()
+	hosted := h.replicas.get(group)
+	if hosted == nil || hosted.wasResumed || !h.isReplicaHalted(group) {
+		return nil
+	}
+	if err := hosted.pool.waitUntilIdle(hosted); err != nil {
+		return err
+	}
+	hosted.wasResumed = true
+	// The state machine may have the effects of a batch that was not committed.
+	if err := h.openStateMachine(hosted); errors.Is(err, base.ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	applied := hosted.storage.GetApplied()
+	isRunning := h.run(func(core *Core) {
+		r := core.replicas[group]
+		if r == nil || !r.isHalted || r.install != nil || r.receiver.hasRepairBase {
+			return
+		}
+		if appliedIndex, isContinued := r.log.locateState(applied, r.initialVoters); isContinued && appliedIndex <= r.log.appliedIndex {
+			r.isHalted, hosted.isHalted = false, false
+			r.backlog.queueReplay(appliedIndex, r.log.appliedIndex)
+		}
+	})
+	if !isRunning {
+		return ErrStopped
+	}
+	return nil
+}
+
+func (h *Host) isReplicaHalted(group base.GroupID) bool {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	r := h.core.replicas[group]
+	return r != nil && r.isHalted
 }

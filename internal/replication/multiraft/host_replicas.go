@@ -34,6 +34,8 @@ type hostedReplica struct {
 	machine StateMachine
 	// isHalted has the same owner. It makes the worker discard the replica's tasks.
 	isHalted bool
+	// wasResumed is set by resumeReplica, under the lifecycle lock.
+	wasResumed bool
 	applyQueue
 }
 

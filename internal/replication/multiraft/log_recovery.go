@@ -248,14 +248,9 @@ func (s *storedReplica) reconcile(group base.GroupID) (wasInstalled bool, err er
 		s.log.reset(s.installIndex, s.installTerm)
 		s.hasGap = false
 	}
-	appliedIndex := s.applied.Index
-	if len(s.initialVoters) > 0 {
-		appliedIndex = max(appliedIndex, bootstrapIndex)
-	}
-	term, termErr := s.log.Term(appliedIndex)
-	isContinued := termErr == nil && (appliedIndex <= bootstrapIndex || term == s.applied.Term)
+	appliedIndex, isContinued := s.log.locateState(s.applied, s.initialVoters)
 	if s.isDamaged && !isContinued && s.loggedApplied.Configuration != nil {
-		_, termErr = s.log.Term(s.loggedApplied.Index)
+		_, termErr := s.log.Term(s.loggedApplied.Index)
 		s.applied, s.isHalted, isContinued = s.loggedApplied, true, termErr == nil
 	}
 	if s.id == 0 || s.hasGap || !isContinued || s.hardState.Commit > s.log.getLastIndex() || s.hardState.Commit < s.log.appliedIndex {
@@ -263,4 +258,14 @@ func (s *storedReplica) reconcile(group base.GroupID) (wasInstalled bool, err er
 			group, appliedIndex, s.applied.Term, s.hardState.Commit, s.log.compactedIndex+1, s.log.getLastIndex(), base.ErrCorrupt)
 	}
 	return wasInstalled, nil
+}
+
+// locateState returns the index of the state that applied describes, and whether the log continues that state.
+func (l *replicaLog) locateState(applied storage.Applied, initialVoters []base.ReplicaID) (appliedIndex uint64, isContinued bool) {
+	appliedIndex = applied.Index
+	if len(initialVoters) > 0 {
+		appliedIndex = max(appliedIndex, bootstrapIndex)
+	}
+	term, err := l.Term(appliedIndex)
+	return appliedIndex, err == nil && (appliedIndex <= bootstrapIndex || term == applied.Term)
 }

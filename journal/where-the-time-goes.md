@@ -84,8 +84,8 @@ The servers mostly wait, so the changes with the most to gain are in how they co
 
 1. **The barrier needs all 400 to answer within about 60 ms.** 21 of 26 attempts aborted under `SET`s, and all under payments. In 17 of the 21, the named machine had over half of its CPU time stolen in that second.
    Two machines caused five aborts each, so moving leaderships away did not end their part.
-2. **The check in COMMIT takes its whole timeout,** which is three quarters of a later snapshot's successful attempt. It read seven times the bytes of the snapshot's export. Why the coordinator
-   keeps reading after the servers have finished is not established; the code has it repeat the batches of late nodes.
+2. **The check in COMMIT takes its whole timeout,** which is three quarters of a later snapshot's successful attempt. It read seven times the bytes of the snapshot's export. The coordinator
+   cancelled the late nodes and repeated all their batches at once, which is [bug 2430](bugs/2430-coordinator-repeated-all-late-batches.md).
 3. **A restore moves two to three times the data through the repository:** 58 GB in place, and 31 GB down (23 by the servers' own counters) and 21 GB up into a new cluster.
 4. **Nothing repeats or moves the work behind a slow gateway or machine.** That tail is a sixth to a third of each transfer.
 5. **Resends to a slow machine multiply its packets,** which is what fails payments.

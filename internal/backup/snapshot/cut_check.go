@@ -34,7 +34,7 @@ const (
 	pieceCheckTimeout  = 8 * time.Second
 	// safetyCheckTimeout replaces both for a safety snapshot.
 	safetyCheckTimeout = 2 * time.Second
-	// The coordinator reads the batch of a node that is pieceCheckNodeTimeout later than the scrub's rate explains.
+	// The coordinator also reads the batch of a node that is pieceCheckNodeTimeout later than the scrub's rate explains.
 	pieceCheckNodeTimeout    = 2 * time.Second
 	pieceCheckBatchBytes     = 16 << 20
 	pieceCheckBatchPackCount = 256

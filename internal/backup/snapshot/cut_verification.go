@@ -33,7 +33,7 @@ const (
 	parentProgressTimeout = 30 * time.Second
 	// recordReadTimeout bounds the coordinator's read of a manifest, or of the next part of its tables.
 	recordReadTimeout = time.Minute
-	// The nodes' pacers alone limit a verification. A node that reads less than minVerifiedBytesPerSecond gets no further batch.
+	// The nodes' pacers alone limit a verification. A node that reads less than minVerifiedBytesPerSecond is late.
 	maxVerifiedBytesPerSecond = 1 << 40
 	minVerifiedBytesPerSecond = 4 << 20
 )

@@ -152,6 +152,7 @@ type pieceChecker struct {
 	// scrubBytesPerSecond is the rate that is expected of a node. The batch may permit more.
 	scrubBytesPerSecond int64
 	idleNodes           chan base.NodeID
+	repeater            batchRepeater
 	calls               sync.WaitGroup
 	// hasNoTryLimit makes the coordinator repeat a failed urgent batch with all the retries of the driver.
 	hasNoTryLimit bool
@@ -167,7 +168,7 @@ type pieceChecker struct {
 func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pieceChecker {
 	nodes := c.system.GetTopology().Nodes
 	checker := &pieceChecker{coordinator: c, idleNodes: make(chan base.NodeID, len(nodes)+1), damages: map[pieceKey]string{}, pending: map[repository.Pack][]repository.Piece{},
-		batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond, IsUrgent: isUrgent}}
+		repeater: newBatchRepeater(), batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond, IsUrgent: isUrgent}}
 	checker.scrubBytesPerSecond = header.Settings.ScrubBytesPerSecond
 	if isUrgent {
 		speedup := int64(max(1, min(maxPieceCheckSpeedup, pieceCheckNodeCount/len(nodes))))
@@ -266,19 +267,23 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 	p.batch.Pieces, p.batchBytes, p.batchPackCount = nil, 0, 0
 	p.calls.Go(func() {
 		c := p.coordinator
-		nodeTimeout := timeout
-		if request.IsUrgent && node != c.member.id {
-			nodeTimeout = pieceCheckNodeTimeout + time.Duration(byteCount/p.scrubBytesPerSecond)*time.Second
-			recordProgress(ctx, nodeTimeout)
-		}
-		damages, err := c.callScrubbingNode(ctx, node, request, nodeTimeout)
-		if err == nil || node == c.member.id {
-			defer func() { p.idleNodes <- node }()
+		var damages []string
+		var err error
+		isNodeUsable := true
+		readLocally := func(ctx context.Context) ([]string, error) { return p.readOnCoordinator(ctx, request, timeout) }
+		if node == c.member.id {
+			damages, err = readLocally(ctx)
 		} else {
-			damages, err = c.callScrubbingNode(ctx, c.member.id, request, timeout) // The node gets no further batch in this pass.
+			lateDuration := timeout
+			if request.IsUrgent {
+				lateDuration = pieceCheckNodeTimeout + time.Duration(byteCount/p.scrubBytesPerSecond)*time.Second
+				recordProgress(ctx, lateDuration)
+			}
+			readOnNode := func(ctx context.Context) ([]string, error) { return c.callScrubbingNode(ctx, node, request, timeout) }
+			damages, isNodeUsable, err = p.repeater.readBatch(ctx, lateDuration, readOnNode, readLocally)
 		}
-		if err != nil && p.hasNoTryLimit && ctx.Err() == nil {
-			damages, err = c.readPiecesWhileBytesMove(ctx, request)
+		if isNodeUsable { // Otherwise the node gets no further batch in this pass.
+			defer func() { p.idleNodes <- node }()
 		}
 		if err == nil {
 			err = c.confirmDamages(ctx, request, damages, timeout)
@@ -299,6 +304,15 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 			}
 		}
 	})
+}
+
+func (p *pieceChecker) readOnCoordinator(ctx context.Context, request scrubRequest, timeout time.Duration) ([]string, error) {
+	c := p.coordinator
+	damages, err := c.callScrubbingNode(ctx, c.member.id, request, timeout)
+	if err != nil && p.hasNoTryLimit && ctx.Err() == nil {
+		return c.readPiecesWhileBytesMove(ctx, request)
+	}
+	return damages, err
 }
 
 // readPiecesWhileBytesMove is a confirming readPieces that fails after scrubBatchTimeout without progress.

@@ -9,7 +9,10 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -36,6 +39,11 @@ func (b limitedBody) Read(buffer []byte) (int, error) {
 
 // startBehindLink returns a node that takes no cut by itself, and the limits of its link to S3 in bytes per second.
 func startBehindLink(t *testing.T) (cluster testCluster, uploadLimiter, downloadLimiter *rate.Limiter) {
+	return startBehindFailingLink(t, func(*http.Request) bool { return false })
+}
+
+// startBehindFailingLink is startBehindLink, but the requests for which isRefused is true get the status 503.
+func startBehindFailingLink(t *testing.T, isRefused func(*http.Request) bool) (cluster testCluster, uploadLimiter, downloadLimiter *rate.Limiter) {
 	t.Parallel()
 	target, err := url.Parse(s3test.Start(t).Endpoint)
 	if err != nil {
@@ -49,6 +57,10 @@ func startBehindLink(t *testing.T) (cluster testCluster, uploadLimiter, download
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		request.Body = limitedBody{request.Body, request.Context(), uploadLimiter}
+		if isRefused(request) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		proxy.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(server.Close)
@@ -76,5 +88,36 @@ func TestSafetySnapshotCompletesOverASlowUplink(t *testing.T) {
 	uploadLimiter.SetLimit(400 << 10)
 	if operation := cluster.mustRestore(emptyID, "--replace"); operation.SafetySnapshotID == "" {
 		t.Errorf("operation = %+v, expected a safety snapshot", operation)
+	}
+}
+
+// The driver repeats an upload for a minute, and clients are refused until the restore gives up.
+func TestUploadsThatFailSlowlyEndTheFenceAfter30Seconds(t *testing.T) {
+	const failureDelay, maxResendDuration = 3 * time.Second, 35 * time.Second
+	var mutex sync.Mutex
+	var uploadTimes []time.Time
+	cluster, _, _ := startBehindFailingLink(t, func(request *http.Request) bool {
+		if request.Method != http.MethodPut || request.ContentLength < 512<<10 {
+			return false
+		}
+		mutex.Lock()
+		uploadTimes = append(uploadTimes, time.Now())
+		mutex.Unlock()
+		_, _ = io.Copy(io.Discard, request.Body)
+		time.Sleep(failureDelay)
+		return true
+	})
+	emptyID := cluster.MustCreateSnapshot().ID
+	cluster.writeLargeValues(1)
+	if _, err := cluster.RunAdmin(t.Context(), "restore", emptyID, "--replace", "--yes"); err == nil || !strings.Contains(err.Error(), "the safety snapshot failed") {
+		t.Fatalf("error = %v, expected a failed safety snapshot", err)
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(uploadTimes) < 2 {
+		t.Fatalf("upload count = %d, expected resends", len(uploadTimes))
+	}
+	if duration := uploadTimes[len(uploadTimes)-1].Sub(uploadTimes[0]); duration > maxResendDuration {
+		t.Errorf("the upload was repeated for %v, expected at most %v", duration, maxResendDuration)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/window"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -168,6 +169,13 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 		return err
 	}
 	go watchDiskSpace(ctx, s.config.Engine.GetDiskSpace, cancel)
+	var plannedGroups []base.GroupID
+	for _, planned := range request.Ranges {
+		plannedGroups = append(plannedGroups, base.NewGroupID(request.Generation, planned.Shard))
+	}
+	if isAwaited && s.config.Store.AreFenced(plannedGroups) { // Clients are refused for as long as the upload reports progress.
+		ctx = driver.WithResendProgressLimit(ctx, safetyProgressTimeout-barrier.StallTimeout)
+	}
 	results, err = export.WriteRanges(repository.RequireCluster(ctx, plan.Series), request)
 	var groups []base.GroupID
 	for _, result := range results {

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptrace"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +22,55 @@ func WithTransferProgress(ctx context.Context, onProgress func()) context.Contex
 func reportTransferProgress(ctx context.Context) {
 	if onProgress, _ := ctx.Value(progressKey{}).(func()); onProgress != nil {
 		onProgress()
+	}
+}
+
+type resendLimitKey struct{}
+
+// WithResendProgressLimit returns a context in which the resends of an S3 request body are progress only until the request has
+// spent maxWaitDuration between its tries' last bytes and the next tries. The time that a slow link takes does not count.
+func WithResendProgressLimit(ctx context.Context, maxWaitDuration time.Duration) context.Context {
+	return context.WithValue(ctx, resendLimitKey{}, maxWaitDuration)
+}
+
+// resendBudgetKey is the context key of the *resendBudget of a request.
+type resendBudgetKey struct{}
+
+// resendBudget applies WithResendProgressLimit to the tries of one request. A nil one has no limit.
+type resendBudget struct {
+	mutex             sync.Mutex
+	remainingDuration time.Duration
+	// lastSendTime is when a try last began or sent bytes.
+	lastSendTime time.Time
+}
+
+// addResendBudget returns the context for all tries of one request.
+func addResendBudget(ctx context.Context) context.Context {
+	if maxWaitDuration, isLimited := ctx.Value(resendLimitKey{}).(time.Duration); isLimited {
+		return context.WithValue(ctx, resendBudgetKey{}, &resendBudget{remainingDuration: maxWaitDuration})
+	}
+	return ctx
+}
+
+// beginTry reports whether the bytes that the try sends are progress.
+func (b *resendBudget) beginTry() bool {
+	if b == nil {
+		return true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.lastSendTime.IsZero() {
+		b.remainingDuration -= time.Since(b.lastSendTime)
+	}
+	b.lastSendTime = time.Now()
+	return b.remainingDuration > 0
+}
+
+func (b *resendBudget) recordSend() {
+	if b != nil {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.lastSendTime = time.Now()
 	}
 }
 

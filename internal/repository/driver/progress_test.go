@@ -2,7 +2,6 @@ package driver_test
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -27,29 +25,34 @@ func TestS3UploadReportsProgressWhileCommitSendsItsBuffer(t *testing.T) {
 }
 
 // A restore refuses clients for as long as its safety snapshot reports progress.
-func TestKnownIssueResendsOfAFailingUploadCountAsProgress(t *testing.T) {
+func TestResendsAreProgressUntilTheRequestHasWaitedForItsLimit(t *testing.T) {
+	const failureDelay = 100 * time.Millisecond
 	setStaticCredentials(t)
-	var tryCount, laterReportCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		if request.URL.Path == "/bucket/object" && tryCount.Add(1) < 3 {
-			response.WriteHeader(http.StatusServiceUnavailable)
+	for maxWaitDuration, isProgressExpected := range map[time.Duration]bool{0: true, time.Minute: true, 2 * failureDelay: false} {
+		var tryCount, laterReportCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			if request.URL.Path == "/bucket/object" && tryCount.Add(1) < 3 {
+				time.Sleep(failureDelay)
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		t.Cleanup(server.Close)
+		store, err := driver.OpenWithAccount(t.Context(), "s3://bucket?region=us-east-1&endpoint="+server.URL, nil)
+		mustSucceed(t, err)
+		ctx := driver.WithTransferProgress(t.Context(), func() {
+			if tryCount.Load() >= 2 {
+				laterReportCount.Add(1)
+			}
+		})
+		if maxWaitDuration > 0 {
+			ctx = driver.WithResendProgressLimit(ctx, maxWaitDuration)
 		}
-	}))
-	t.Cleanup(server.Close)
-	store, err := driver.OpenWithAccount(t.Context(), "s3://bucket?region=us-east-1&endpoint="+server.URL, nil)
-	mustSucceed(t, err)
-	ctx := driver.WithTransferProgress(t.Context(), func() {
-		if tryCount.Load() >= 2 {
-			laterReportCount.Add(1)
+		mustSucceed(t, driver.WriteObject(ctx, store, "object", make([]byte, 1<<20)))
+		if count := laterReportCount.Load(); (count > 0) != isProgressExpected {
+			t.Errorf("maxWaitDuration = %v: the second resend has %d reports, and isProgressExpected = %t", maxWaitDuration, count, isProgressExpected)
 		}
-	})
-	mustSucceed(t, driver.WriteObject(ctx, store, "object", make([]byte, 1<<20)))
-	var violation error
-	if laterReportCount.Load() > 0 {
-		violation = errors.New("the second resend has reported progress")
 	}
-	testkit.ExpectFailure(t, violation, "^the second resend has reported progress$")
 }
 
 func TestReadReportsProgressBeforeItEnds(t *testing.T) {

@@ -122,6 +122,7 @@ func WithStallTimeout(ctx context.Context, timeout time.Duration) context.Contex
 // the SDK's retries, which cover neither a response body nor a server that stops responding. No call is
 // running when it returns.
 func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrder, try func(context.Context) (Output, error)) (output Output, tryCount int, err error) {
+	ctx = addResendBudget(ctx)
 	minStallTimeout, _ := ctx.Value(stallTimeoutKey{}).(time.Duration)
 	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: max(stallTimeout, minStallTimeout)}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
@@ -230,7 +231,15 @@ func (c observedClient) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Accept-Encoding", "identity")
 	if request.ContentLength > maxUnobservedBytes {
 		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: limitUnsentBytes}))
-		request.Body = observedBody{request.Body, onRead}
+		budget, _ := ctx.Value(resendBudgetKey{}).(*resendBudget)
+		isProgress := budget.beginTry()
+		request.Body = observedBody{request.Body, func() {
+			hasProgress.Store(true)
+			budget.recordSend()
+			if isProgress {
+				reportTransferProgress(ctx)
+			}
+		}}
 		if bytesPerSecond, isLimited := ctx.Value(sendRateKey{}).(float64); isLimited {
 			request.Body = &pacedBody{ReadCloser: request.Body, bytesPerSecond: bytesPerSecond}
 		}

@@ -121,6 +121,7 @@ func TestCutsWaitForTheFullReadOfARestoredCutAndDoNotShareItsDamage(t *testing.T
 	}
 	cluster.waitUntilUnlisted(id)
 	cluster.expectRefusal("FAILED", id, "--replace")
+	cluster.expectRefusal("run `stillpoint snapshot scrub`", id, "--replace")
 }
 
 func TestShardsUploadNewBasesIfARestoredCutStaysUnreadable(t *testing.T) {

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -61,6 +63,9 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 	operation.Plan, planned, err = c.planRestore(ctx, request)
 	if err != nil && ctx.Err() == nil {
 		c.Snapshots.ReportReadFailure(ctx, err)
+		if errors.Is(err, repository.ErrFailed) {
+			err = fmt.Errorf("%w; if its objects are intact again, run `stillpoint snapshot scrub` on the cluster that took it, and repeat the command", err)
+		}
 		return Operation{}, cmp.Or(c.forgetRefusedStart(request.RequestID), err)
 	} else if err != nil {
 		return Operation{}, err

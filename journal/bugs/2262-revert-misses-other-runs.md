@@ -9,8 +9,7 @@ The search also stopped at the first unused try number, which hid a later try on
 **Fix.** Each key has its own `TXN`, whose id follows from the two cuts, the key and the try number alone. Every round reads the value, then the ids, and writes with the lowest unused id, so of two
 runs that have read the same state only one writes. The halving of batches and the marker transactions are gone. The first four ids are always read.
 
-**Limit.** Only a new id can extend the memory, and a bounded number of reads cannot find an unbounded number of ids. A key with over four tries is remembered from its first one.
-`TestKnownIssueRevertForgetsAFifthTryAfterTheFirstFourHaveExpired` shows it.
+**Limit.** Only a new id can extend the memory, and a bounded number of reads cannot find an unbounded number of ids. A key with over four tries was remembered from its first one, which is bug 2421.
 
 **Cost.** One id and one `transaction` line in the feed for each key, and four `TXNSTATUS` in each pass. 200,000 keys on three nodes that share three cores took 11.0 s instead of 10.1 s, in one run each at the default rate.
 An independent model reverted 150,000 keys beside payments, twice with each version. The servers used about 60% more CPU (15.2 s instead of 9.1 and 10.0 s), and the p99 of the payments

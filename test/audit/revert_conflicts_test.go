@@ -17,7 +17,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
@@ -40,6 +39,8 @@ type revertFixture struct {
 	editTransaction func(request []byte)
 	// beforeStatusRead, unless nil, is called before revertKeys sends TXNSTATUS.
 	beforeStatusRead func()
+	// editRequest, unless nil, can modify all that revertKeys sends.
+	editRequest func(request []byte)
 }
 
 func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture {
@@ -72,11 +73,24 @@ func (c statusReadConnection) Write(request []byte) (int, error) {
 	return c.Conn.Write(request)
 }
 
+type editingConnection struct {
+	net.Conn
+	editRequest func(request []byte)
+}
+
+func (c editingConnection) Write(request []byte) (int, error) {
+	c.editRequest(request)
+	return c.Conn.Write(request)
+}
+
 // revertKeys calls race between the first read and the first write.
 func (f *revertFixture) revertKeys(race func()) *revert.Result {
 	var writeCount atomic.Int64
 	reverter := batchclient.New(redis.ClusterOptions{Addrs: f.ListClientAddresses(), Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
 		connection, err := net.Dial(network, address)
+		if f.editRequest != nil {
+			connection = editingConnection{connection, f.editRequest}
+		}
 		if f.beforeStatusRead != nil {
 			connection = statusReadConnection{connection, f.beforeStatusRead}
 		}
@@ -236,20 +250,36 @@ func TestRevertReportsNoWriteForAKeyThatIsRevertedDuringItsRead(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRevertForgetsAFifthTryAfterTheFirstFourHaveExpired(t *testing.T) {
+func TestRevertRemembersAFifthTryAfterTheFirstFourHaveExpired(t *testing.T) {
 	f := newRevertFixture(t, 0)
-	f.Selection.Prefixes = [][]byte{[]byte("key:4")}
-	// No id of the tries 0 to 3 is ever used, which is the state after their expiry.
-	f.editTransaction = func(request []byte) { copy(request, bytes.Replace(request, []byte(":0\r\n"), []byte(":4\r\n"), 1)) }
-	f.revertKeys(func() {})
-	f.editTransaction = nil
-	f.Must(f.client.Set(t.Context(), "key:4", "bad", 0).Err())
-	f.revertKeys(func() {})
-	var violation error
-	if value := f.client.Get(t.Context(), "key:4").Val(); value != "bad" {
-		violation = fmt.Errorf("the write that followed the revert became %q", value)
+	f.Selection.Prefixes, f.Overwrites = [][]byte{[]byte("key:4")}, true
+	for range 5 {
+		f.Must(f.client.Set(t.Context(), "key:4", "deposit", 0).Err())
+		f.revertKeys(func() {})
 	}
-	testkit.ExpectFailure(t, violation, `^the write that followed the revert became "good"$`)
+	// The next run gets unused ids for the tries 0 to 3, which is the state after their expiry.
+	f.editRequest = func(request []byte) {
+		for number := range 4 {
+			copy(request, bytes.ReplaceAll(request, fmt.Appendf(nil, ":%d\r\n", number), fmt.Appendf(nil, ":%c\r\n", 'a'+number)))
+		}
+	}
+	f.Overwrites = false
+	f.expectWriteToStay("key:4")
+}
+
+func TestRevertLeavesAKeyWhoseTryNoLaterRunCouldFind(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.Selection.Prefixes, f.Overwrites = [][]byte{[]byte("key:4")}, true
+	for runCount := range 9 {
+		f.Must(f.client.Set(t.Context(), "key:4", "deposit", 0).Err())
+		expected, expectedConflictCount := "good", int64(runCount/8)
+		if expectedConflictCount > 0 {
+			expected = "deposit"
+		}
+		if result, value := f.revertKeys(func() {}), f.client.Get(t.Context(), "key:4").Val(); value != expected || result.ConflictKeyCount != expectedConflictCount {
+			t.Fatalf("value after %d earlier runs = %q with the result %+v, expected %q and %d conflicts", runCount, value, result, expected, expectedConflictCount)
+		}
+	}
 }
 
 func TestRevertRemembersALaterRunAfterTheIDOfTheFirstHasExpired(t *testing.T) {

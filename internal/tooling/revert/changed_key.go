@@ -32,8 +32,10 @@ type changedKey struct {
 	isFinished    bool
 	// wasReverted is set if an earlier run with the same cuts has reverted the key.
 	wasReverted bool
-	// tryNumber is that of the key's first unused transaction id.
-	tryNumber int
+	// tryNumber and markerNumber are those of the key's first unused ids of each kind.
+	tryNumber, markerNumber int
+	// ownMarkers has a bit for the number of each marker that this run has written.
+	ownMarkers uint
 	// refusalCount counts the transactions with this key in which a guard has failed, or whose id another run has used.
 	refusalCount int
 }

@@ -176,7 +176,7 @@ func (p *pass) revertBatch(ctx context.Context, keys []*changedKey) error {
 }
 
 func (p *pass) needsWrite(key *changedKey) bool {
-	return key.state == stateBad || key.state == stateConflict && p.Overwrites && key.refusalCount < maxRefusalCount
+	return key.state == stateBad || key.state == stateConflict && p.Overwrites && key.refusalCount < maxRefusalCount && key.hasUnusedIDs()
 }
 
 func (p *pass) writeConflicts(keys []*changedKey) error {

@@ -12,58 +12,127 @@ import (
 // A key that was reverted and then written can look like one that was never reverted. So each key is written by a TXN of
 // its own, whose id follows only from the two cuts, the key and the number of the try. Any run finds those ids again. Each
 // try takes the lowest unused number, so of two runs that have read the same state only one writes.
+//
+// The ids of earlier runs expire first, so an unused number does not prove that the later ones are unused. The first tries are
+// therefore always read, and a run writes a marker before a later one. While another run's marker exists, all tries are read.
 
-// minReadTryCount is how many ids of a key are read even behind an unused one. The ids of earlier runs expire first.
-const minReadTryCount = 4
+const (
+	// minReadTryCount is how many tries of a key are read even behind an unused one.
+	minReadTryCount = 4
+	// maxMarkerCount and maxTryCount bound the ids of a key. Without an unused one, the key is not written.
+	maxMarkerCount = 4
+	maxTryCount    = minReadTryCount + maxMarkerCount*maxRefusalCount
 
-// newTryRequest returns a command with the id of a try of key.
-func (p *pass) newTryRequest(commandName string, key *changedKey, tryNumber int, description string) *batchclient.Request {
+	markerPrefix = "m"
+)
+
+// newIDRequest returns a command with the id of a try or a marker of key.
+func (p *pass) newIDRequest(commandName string, key *changedKey, numberPrefix string, number int, description string) *batchclient.Request {
 	hash := sha256.Sum256(append([]byte(p.From.Manifest.ID+" "+p.To.Manifest.ID+" "), key.name...))
 	return &batchclient.Request{
-		Arguments: []any{commandName, batchclient.FormatKeyTransactionID(key.name, fmt.Sprintf("revert:%.16x:%d", hash, tryNumber))}, Description: description,
+		Arguments: []any{commandName, batchclient.FormatKeyTransactionID(key.name, fmt.Sprintf("revert:%.16x:%s%d", hash, numberPrefix, number))}, Description: description,
 	}
 }
 
-// readTries sets wasReverted and tryNumber of keys.
+func (k *changedKey) needsMarker() bool { return k.tryNumber >= minReadTryCount && k.ownMarkers == 0 }
+
+// hasUnusedIDs reports whether later runs can find another try of the key.
+func (k *changedKey) hasUnusedIDs() bool {
+	return k.tryNumber < maxTryCount && (!k.needsMarker() || k.markerNumber < maxMarkerCount)
+}
+
+// trySearch is the state of readTries for one key.
+type trySearch struct {
+	key *changedKey
+	// readCount tries have been read before the requests in tries.
+	readCount      int
+	tries, markers []*batchclient.Request
+}
+
+// readTries sets wasReverted, tryNumber and markerNumber of keys.
 func (p *pass) readTries(ctx context.Context, keys []*changedKey) error {
 	if !p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
 		return nil
 	}
-	for startNumber := 0; len(keys) > 0; startNumber += minReadTryCount {
-		requests := make([]*batchclient.Request, 0, len(keys)*minReadTryCount)
-		for _, key := range keys {
-			for offset := range minReadTryCount {
-				requests = append(requests, p.newTryRequest("txnstatus", key, startNumber+offset, "read the status of an earlier run"))
-			}
+	var searches []trySearch
+	for _, key := range keys {
+		key.tryNumber, key.markerNumber = 0, 0
+		searches = append(searches, trySearch{key: key, tries: p.newStatusRequests(key, "", 0, minReadTryCount), markers: p.newStatusRequests(key, markerPrefix, 0, maxMarkerCount)})
+	}
+	for len(searches) > 0 {
+		var requests []*batchclient.Request
+		for _, search := range searches {
+			requests = append(append(requests, search.tries...), search.markers...)
 		}
 		if err := p.client.SendRequests(ctx, requests); err != nil {
 			return err
 		}
-		var remaining []*changedKey
-		for index, key := range keys {
-			key.tryNumber = startNumber
-			for offset, request := range requests[index*minReadTryCount:][:minReadTryCount] {
-				key.wasReverted = key.wasReverted || request.Reply == "COMMITTED"
-				if request.Reply != nil && key.tryNumber == startNumber+offset {
-					key.tryNumber++
-				}
-			}
-			if key.tryNumber == startNumber+minReadTryCount {
-				remaining = append(remaining, key)
+		var remaining []trySearch
+		for _, search := range searches {
+			if startNumber, endNumber := search.applyReplies(); startNumber < endNumber {
+				remaining = append(remaining, trySearch{key: search.key, readCount: startNumber, tries: p.newStatusRequests(search.key, "", startNumber, endNumber)})
 			}
 		}
-		keys = remaining
+		searches = remaining
 	}
 	return nil
+}
+
+func (p *pass) newStatusRequests(key *changedKey, numberPrefix string, startNumber, endNumber int) (requests []*batchclient.Request) {
+	for number := startNumber; number < endNumber; number++ {
+		requests = append(requests, p.newIDRequest("txnstatus", key, numberPrefix, number, "read the status of an earlier run"))
+	}
+	return requests
+}
+
+// applyReplies updates s.key, and returns the range of the tries to read next.
+func (s trySearch) applyReplies() (startNumber, endNumber int) {
+	key := s.key
+	for offset, request := range s.tries {
+		key.wasReverted = key.wasReverted || request.Reply == "COMMITTED"
+		if request.Reply != nil && key.tryNumber == s.readCount+offset {
+			key.tryNumber++
+		}
+	}
+	startNumber = s.readCount + len(s.tries)
+	if key.tryNumber == startNumber {
+		endNumber = min(startNumber+minReadTryCount, maxTryCount)
+	}
+	for number, request := range s.markers {
+		if request.Reply != nil && key.markerNumber == number {
+			key.markerNumber++
+		}
+		if request.Reply != nil && key.ownMarkers&(1<<number) == 0 {
+			endNumber = maxTryCount
+		}
+	}
+	return startNumber, endNumber
+}
+
+// writeMarkers uses a marker of each of keys that needs one. A marker that another run uses first is just as recent.
+func (p *pass) writeMarkers(ctx context.Context, keys []*changedKey) error {
+	var markers []*batchclient.Request
+	for _, key := range keys {
+		if key.needsMarker() {
+			marker := p.newIDRequest("txn", key, markerPrefix, key.markerNumber, "write the keys")
+			// The guards contradict each other, so the transaction stores only its id, and no feed lists it.
+			marker.Arguments, marker.HasSharedID = append(marker.Arguments, "ifexists", key.name, "ifabsent", key.name, "del", key.name), true
+			markers, key.ownMarkers = append(markers, marker), 1<<key.markerNumber
+		}
+	}
+	return p.client.SendRequests(ctx, markers)
 }
 
 // writeKeys reverts keys, and finishes those whose guards hold. The ids are random in a cluster that cannot look them up.
 func (p *pass) writeKeys(ctx context.Context, keys []*changedKey) error {
 	const description = "write the keys"
+	if err := p.writeMarkers(ctx, keys); err != nil {
+		return err
+	}
 	transactions := make([]*batchclient.Request, len(keys))
 	for index, key := range keys {
 		if p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
-			transactions[index] = p.newTryRequest("txn", key, key.tryNumber, description)
+			transactions[index] = p.newIDRequest("txn", key, "", key.tryNumber, description)
 			// This guard always holds. It makes the operations differ from those of other runs, whose OK the id would otherwise replay.
 			transactions[index].Arguments = append(transactions[index].Arguments, "ifne", key.name, p.nonce)
 			transactions[index].HasSharedID = true

@@ -138,6 +138,9 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 		Manifest: previous.Manifest, NewestSnapshot: previous.NewestSnapshot, Runs: slices.Clone(previous.Runs), History: previous.History,
 		ReinstatedCuts: previous.ReinstatedCuts, ChildCuts: previous.ChildCuts, Verification: cmp.Or(change.Verification, previous.Verification),
 	}
+	if next.FirstCutNumber = previous.FirstCutNumber; previous.Number == 0 {
+		next.FirstCutNumber = new(uint64)
+	}
 	next.reinstateCuts(change.ReinstatedCuts)
 	next.OldestNumber = min(max(1, previous.OldestNumber, change.OldestNumber), next.Number)
 	if change.dropsCuts {
@@ -191,6 +194,9 @@ func (s *Statement) addCut(manifest Manifest, cut Cut) {
 		s.addChildCut(manifest)
 	}
 	s.Manifest = &manifest
+	if s.isFirstCutNumber(0) && s.decidesNamedCut() {
+		s.FirstCutNumber = new(s.Number)
+	}
 	if manifest.Kind != KindPoint {
 		s.NewestSnapshot = manifest.GetLink()
 		event := Event{Kind: EventSnapshot, User: cut.User}

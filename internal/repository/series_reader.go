@@ -114,6 +114,11 @@ func (s Statement) decidesNamedCut() bool {
 	return s.Manifest.Kind != KindPoint || len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.Number == s.Number
 }
 
+// isFirstCutNumber reports whether s.FirstCutNumber is known, and is number.
+func (s Statement) isFirstCutNumber(number uint64) bool {
+	return s.FirstCutNumber != nil && *s.FirstCutNumber == number
+}
+
 // waitForManifest gives the cluster time to list the snapshot that statement decides, so that other commands accept its id.
 // The decision is final without that.
 func (s *SeriesReader) waitForManifest(ctx context.Context, statement Statement) error {
@@ -193,7 +198,7 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 	default:
 		return nil, s.skipToHead(ctx, head)
 	}
-	if isDirect, err := s.followsDirectly(ctx, next); err != nil {
+	if isDirect, err := s.followsDirectly(ctx, head, next); err != nil {
 		return nil, err
 	} else if !isDirect {
 		return nil, fmt.Errorf("%w: the cuts between %s and %s are gone", ErrPositionExpired, s.position.ID, next.ID)
@@ -202,11 +207,11 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 	return &next, nil
 }
 
-// skipToHead returns ErrPositionExpired unless the history proves that no cut has followed the position.
+// skipToHead returns ErrPositionExpired unless head or the history proves that no cut has followed the position.
 func (s *SeriesReader) skipToHead(ctx context.Context, head Statement) error {
 	if isLast, err := s.hasNoCutUntil(ctx, ""); err != nil {
 		return err
-	} else if !isLast {
+	} else if !isLast && !head.isFirstCutNumber(0) {
 		return fmt.Errorf("%w: no cut after %s remains", ErrPositionExpired, s.position.ID)
 	}
 	s.number, s.hash = head.Number, head.GetHash()
@@ -214,7 +219,10 @@ func (s *SeriesReader) skipToHead(ctx context.Context, head Statement) error {
 }
 
 // followsDirectly reports whether the repository proves that no cut lies between the position and next.
-func (s *SeriesReader) followsDirectly(ctx context.Context, next Manifest) (bool, error) {
+func (s *SeriesReader) followsDirectly(ctx context.Context, head Statement, next Manifest) (bool, error) {
+	if s.position.GetSeries() != s.Series && head.isFirstCutNumber(next.SequenceNumber) {
+		return true, nil
+	}
 	buildsOnPosition := len(next.Tables) > 1 && next.Tables[len(next.Tables)-2].ID == s.position.ID
 	hasNextNumber := getAttemptNumber(next.ID) == getAttemptNumber(s.position.ID)+1
 	if hasNextNumber && s.position.GetSeries() != s.Series {

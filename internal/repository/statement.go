@@ -34,6 +34,9 @@ type Statement struct {
 	Manifest *Manifest `json:"-"`
 	// NewestSnapshot is the newest cut that was taken as a snapshot, even if it has been deleted.
 	NewestSnapshot Link `json:"newest_snapshot,omitzero"`
+	// FirstCutNumber is the statement that decided the first snapshot or recovery point of the series, or 0 before that. It is
+	// nil once a release up to 0.3.0 has written a statement, because those ignore and drop it.
+	FirstCutNumber *uint64 `json:"first_cut_number,omitempty"`
 	// OldestNumber is the first statement that has not expired.
 	OldestNumber uint64 `json:"oldest_number"`
 	// Runs has the unexpired recovery points, oldest first.

@@ -6,7 +6,9 @@
 
 **Fix.** They also count if the start of the new series names the position as the last cut that its writer knew of.
 
-**Limit.** If an attempt that left no usable cut has taken a number in between, the repository cannot tell it from an expired recovery point, and the feed still stops.
-`TestKnownIssueFeedReportsAGapForAFailedAttemptInANewSeries` shows it.
+**Second fix.** The feed still stopped if a failed attempt had taken a number in between, which looked like an expired recovery point. Each statement now repeats the number of the one that
+decided the first cut of its series. A field in the history was rejected, because release 0.3.0 rebuilds a history record from its statement, and would compute another hash.
 
-**Test.** `TestFeedEntersASeriesWhoseFirstStatementsHaveExpired`.
+**Cost.** About 25 bytes in each statement. Release 0.3.0 ignores and drops the field, and a series in which it has written keeps the former rules.
+
+**Tests.** `TestFeedEntersASeriesWhoseFirstStatementsHaveExpired`, `TestFeedTellsAFailedAttemptInANewSeriesFromAnExpiredPoint`.

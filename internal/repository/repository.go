@@ -106,6 +106,8 @@ type Repository struct {
 	policies *policyCache
 	// hasReserve is true for a directory, which can fill up.
 	hasReserve bool
+	// location is that of Open, or empty.
+	location string
 }
 
 // Open returns a client of the repository at location, which is a directory path, a file:// URL or
@@ -120,7 +122,7 @@ func Open(ctx context.Context, location string, options Options) (*Repository, e
 	}
 	options.Identities = options.reloadIdentities()
 	opened := New(store, options)
-	opened.hasReserve = !driver.IsS3(location)
+	opened.hasReserve, opened.location = !driver.IsS3(location), location
 	return opened, nil
 }
 

@@ -22,7 +22,7 @@ const (
 var ErrTimeInGap = errors.New("the time is in a gap of the recovery points")
 
 // ResolveRestoreSource is Resolve, except that it refuses a FAILED or damaged cut, and a time at which a recovery point
-// was due and is missing, or at which a restore had replaced the data of the cut before it.
+// was due and is missing, at which a restore had replaced the data of the cut before it, or at which the cluster may have used another repository.
 func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
 	manifest, err := s.Resolve(ctx, selector, sourceCluster)
 	if err == nil {
@@ -44,22 +44,31 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
 	}
 	if limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
-		return manifest, nil
+		return manifest, s.checkRepositoryInUse(ctx, selector, manifest, limit)
 	}
 	if next, isInGap := head.findGap(limit, manifest, idlePointInterval); isInGap && next.ID != "" {
 		return Manifest{}, newGapError(selector, manifest, limit, fmt.Sprintf("the next recovery point is %s, cut at %s", next.ID, next.CutTime.Format(time.RFC3339Nano)))
 	}
-	return manifest, s.checkNotAfterLastPoint(ctx, selector, manifest, limit)
+	if err := s.checkNotAfterLastPoint(ctx, selector, manifest, limit); err != nil {
+		return manifest, err
+	}
+	return manifest, s.checkRepositoryInUse(ctx, selector, manifest, limit)
 }
 
-// CheckTimeIsCovered fails if selector is a time long after selected, at which a recovery point was due and none has followed.
+// CheckTimeIsCovered fails if selector is a time long after selected, at which a recovery point was due and none has followed,
+// or a time at which the cluster may have used another repository.
 func (s Selector) CheckTimeIsCovered(ctx context.Context, selector string, selected Manifest) error {
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // Resolve has checked it.
-	if !isTime || limit.Equal(maxTime) || limit.Sub(selected.CutTime) <= idlePointInterval+maxPointDelay {
+	if !isTime {
 		return nil
 	}
-	return s.checkNotAfterLastPoint(ctx, selector, selected, limit)
+	if !limit.Equal(maxTime) && limit.Sub(selected.CutTime) > idlePointInterval+maxPointDelay {
+		if err := s.checkNotAfterLastPoint(ctx, selector, selected, limit); err != nil {
+			return err
+		}
+	}
+	return s.checkRepositoryInUse(ctx, selector, selected, limit)
 }
 
 // checkNotAfterLastPoint fails if a recovery point was due between selected and limit, and its series has no later one.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/repository/driver"
@@ -87,6 +88,10 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 	manifest, err := NewSelector(c.repository).Resolve(ctx, selector, c.ID)
 	if err == nil {
 		err = checkOwnID(c.ID, manifest.ID)
+	}
+	// Here @now means the last cut of the series, wherever its cluster has continued.
+	if limit, _ := ParseTime(strings.TrimPrefix(selector, "@")); err == nil && !limit.Equal(maxTime) {
+		err = NewSelector(c.repository).CheckTimeIsCovered(ctx, selector, manifest)
 	}
 	if err != nil {
 		return err

@@ -23,8 +23,8 @@ func (s Selector) ResolveUserSelector(ctx context.Context, selector, clusterID s
 	}
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // ResolveInSeries has checked it.
-	if selector == Latest {
-		if err := s.repository.checkNoLaterCutsElsewhere(ctx, manifest); err != nil {
+	if selector == Latest || isTime && limit.Equal(maxTime) {
+		if err := s.repository.checkNoLaterCutsElsewhere(ctx, manifest, selector == Latest); err != nil {
 			return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
 		}
 	}
@@ -86,13 +86,22 @@ func (s Selector) findNextCutInGap(ctx context.Context, previous Manifest, limit
 // errNewerSnapshotElsewhere means that Latest may stand for a snapshot that this repository lacks.
 var errNewerSnapshotElsewhere = errors.New("the newest snapshot may be in another repository")
 
-// checkNoLaterCutsElsewhere returns errNewerSnapshotElsewhere if the cluster has changed to this repository after latest, from one with later cuts.
-func (r *Repository) checkNoLaterCutsElsewhere(ctx context.Context, latest Manifest) error {
-	successorIDs, err := r.ListSuccessors(ctx, getClusterID(latest.ID))
+// checkNoLaterCutsElsewhere fails if the cluster has changed to this repository after newest, from one with later cuts.
+// If isLatest, those do not count if they are only recovery points, and no restore was among them.
+func (r *Repository) checkNoLaterCutsElsewhere(ctx context.Context, newest Manifest, isLatest bool) error {
+	successorIDs, err := r.ListSuccessors(ctx, getClusterID(newest.ID))
 	if err != nil {
 		return err
 	}
-	return r.withoutSignatureChecks().checkNoCutsElsewhere(ctx, latest, RunEnd{CutTime: maxTime}, successorIDs, errNewerSnapshotElsewhere)
+	refusal := ErrTimeInGap
+	if isLatest {
+		refusal = errNewerSnapshotElsewhere
+		successorIDs = slices.DeleteFunc(successorIDs, func(series string) bool {
+			start, err := r.withoutSignatureChecks().readSeriesStart(ctx, series) // checkNoCutsElsewhere reports err.
+			return err == nil && start.LastSnapshot == newest.ID && start.Generation == newest.Generation
+		})
+	}
+	return r.withoutSignatureChecks().checkNoCutsElsewhere(ctx, newest, RunEnd{CutTime: maxTime}, successorIDs, refusal)
 }
 
 // checkNoCutsElsewhere returns refusal if the cluster has written to another repository between its consecutive cuts previous

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 func (c *modelCluster) publishCutAt(kind Kind, cutTime time.Time, change func(*Cut)) Manifest {
@@ -111,7 +109,9 @@ func TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts(t *testing.T) {
 		}
 		if isOutdated {
 			c.expectRefusal(Latest, errNewerSnapshotElsewhere, left.Repository)
+			c.expectRefusal("@now", ErrTimeInGap, left.Repository, copied.ID)
 		} else {
+			c.expectResolved("@now", copied)
 			c.expectResolved(Latest, copied)
 		}
 		moved.publishCutAt(KindScheduled, startTime.Add(time.Hour), func(*Cut) {})
@@ -123,16 +123,26 @@ func TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts(t *testing.T) {
 	}
 }
 
-// A repository that its cluster has left has no later series that would show the absent cuts.
-func TestKnownIssueTimeSelectsTheLastCutOfAFormerRepository(t *testing.T) {
-	former, _ := newMapCluster(t)
-	other, _ := newMapCluster(t)
-	startTime := former.now.Add(time.Hour)
-	last := former.publishCutAt(KindScheduled, startTime, func(*Cut) {})
-	newModelCluster(t, other.target, NewForkID(former.id, 1), 2).publishCutAt(KindScheduled, startTime.Add(time.Minute), func(*Cut) {})
-	var violation error
-	if selected, err := NewSelector(former.target).Resolve(t.Context(), formatTimeSelector(startTime.Add(time.Hour)), ""); err == nil {
-		violation = fmt.Errorf("the time selects %s", selected.ID)
+func TestLatestIsAcceptedIfAnOutdatedCopyLacksOnlyRecoveryPoints(t *testing.T) {
+	for _, absent := range []string{"point", "snapshot", "restore"} {
+		c, _ := newMapCluster(t)
+		copied := c.publishCutAt(KindScheduled, c.now.Add(time.Hour), func(*Cut) {})
+		left := Predecessor{Series: c.id, Repository: "/original", LastCut: FormatID(c.id, getAttemptNumber(copied.ID)+1)}
+		start := SeriesStart{Series: NewForkID(c.id, 1), Time: c.now.Add(time.Hour), Predecessors: []Predecessor{left}, LastSnapshot: copied.ID, Generation: copied.Generation}
+		switch absent {
+		case "snapshot":
+			start.LastSnapshot = left.LastCut
+		case "restore":
+			start.Generation++
+		}
+		if err := errors.Join(c.target.WriteSeriesStart(t.Context(), start), c.target.MarkCluster(t.Context(), start.Series)); err != nil {
+			t.Fatal(err)
+		}
+		c.expectRefusal("@now", ErrTimeInGap, left.Repository)
+		if absent == "point" {
+			c.expectResolved(Latest, copied)
+		} else {
+			c.expectRefusal(Latest, errNewerSnapshotElsewhere, left.Repository)
+		}
 	}
-	testkit.ExpectFailure(t, violation, "^the time selects "+last.ID+"$")
 }

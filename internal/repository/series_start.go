@@ -23,6 +23,10 @@ type SeriesStart struct {
 	// Predecessors has the last series in which the writer knew of a cut, and then those that it has left without one.
 	// It is empty for the first series of a cluster, and if they are unknown.
 	Predecessors []Predecessor `json:"predecessors,omitempty"`
+	// LastSnapshot is the id of the newest snapshot of all earlier series, or empty if that is unknown. Generation is that
+	// of the cluster's data when it left the last of them.
+	LastSnapshot string          `json:"last_snapshot,omitempty"`
+	Generation   base.Generation `json:"generation,omitempty"`
 }
 
 // Predecessor is a series that a cluster has left.

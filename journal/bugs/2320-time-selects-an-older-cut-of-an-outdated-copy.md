@@ -8,6 +8,6 @@
 
 **Fix.** The time is refused if the head of the former series precedes the last cut that the next series names. The feed uses the same rule, `Statement.LacksCut`.
 
-**Limit.** A repository that the cluster has left for good has no later series, so a time after its last cut selects that cut. `TestKnownIssueTimeSelectsTheLastCutOfAFormerRepository` shows it.
+**Limit.** A repository that the cluster has left for good has no later series. That is bug 2420.
 
 **Test.** `TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts`.

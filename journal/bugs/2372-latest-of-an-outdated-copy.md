@@ -8,8 +8,9 @@
 
 **Fix.** `latest` gets the same check. A copy that the cluster has never used has no later series, so it resolves as before.
 
-**Cost.** `latest` is also refused if the absent cuts are only recovery points. An id still works.
+**Second fix.** `latest` was then also refused if the absent cuts were only recovery points. The start of a series now names the cluster's newest snapshot and its generation,
+and `latest` passes if both are those of the selected snapshot. The snapshot alone would not do: the copy could lack a restore that has discarded it.
 
-**Limit.** `@now` still stands for the newest cut of the repository that it is given.
+**Cost.** `latest` stays refused if a coordinator of release 0.3.0 has dropped those fields, or the newest snapshot is a safety snapshot. An id still works. For `@now`, see bug 2420.
 
-**Test.** `TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts`.
+**Tests.** `TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts`, `TestLatestIsAcceptedIfAnOutdatedCopyLacksOnlyRecoveryPoints`, `TestLineageReachesBackToTheLastSeriesWithACut`.

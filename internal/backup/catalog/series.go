@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -15,16 +16,25 @@ type Lineage struct {
 	// Scope is that of the Ownership under which the cluster writes the series.
 	Scope        *int64                   `json:"scope,omitempty"`
 	Predecessors []repository.Predecessor `json:"predecessors,omitempty"`
+	LastSnapshot string                   `json:"last_snapshot,omitempty"`
+	Generation   base.Generation          `json:"generation,omitempty"`
 }
 
 // deriveLineage returns the Lineage of a series that replaces the current one.
-func (h *Header) deriveLineage() Lineage {
+func (p *publisher) deriveLineage() Lineage {
+	h := &p.catalog.Header
 	var earlier []repository.Predecessor
 	if h.Head.Cut.ID == "" {
 		earlier = h.Lineage.Predecessors[:min(len(h.Lineage.Predecessors), maxPredecessorCount-1)]
 	}
 	left := repository.Predecessor{Series: h.Series, Repository: h.Repository, Scope: h.Lineage.Scope, LastCut: h.Head.Cut.ID}
-	return Lineage{Scope: h.Lineage.Scope, Predecessors: append(slices.Clip(earlier), left)}
+	lastSnapshot := h.Lineage.LastSnapshot
+	if h.Decision != nil && h.Decision.Snapshot != nil { // The series may have it.
+		lastSnapshot = h.Decision.Snapshot.ID
+	} else if snapshots := p.catalog.Snapshots; len(snapshots) > 0 {
+		lastSnapshot = snapshots[len(snapshots)-1].ID
+	}
+	return Lineage{Scope: h.Lineage.Scope, Predecessors: append(slices.Clip(earlier), left), LastSnapshot: lastSnapshot, Generation: p.config.GetCluster().Generation}
 }
 
 func (p *publisher) handleFork() {
@@ -33,7 +43,7 @@ func (p *publisher) handleFork() {
 
 func (p *publisher) forkSeries(reason string) {
 	oldSeries := p.catalog.Series
-	p.restartSequence(reason, p.catalog.deriveLineage())
+	p.restartSequence(reason, p.deriveLineage())
 	p.catalog.ForkTime = p.now.Wall
 	p.addEvent(repository.Event{Kind: repository.EventFork, Reason: reason})
 	p.reports = append(p.reports, ReportFork{OldSeries: oldSeries, NewSeries: p.catalog.Series})
@@ -64,7 +74,7 @@ func (p *publisher) restartSequence(reason string, lineage Lineage) {
 func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []Action {
 	const reason = "the repository was changed"
 	m.now = now
-	lineage := m.catalog.deriveLineage()
+	lineage := m.sequence.deriveLineage()
 	if m.catalog.Repository == "" {
 		m.catalog.Window.CoveredTime = now.Wall
 	}

@@ -80,13 +80,15 @@ func TestLineageReachesBackToTheLastSeriesWithACut(t *testing.T) {
 		}
 	}
 	c.run(c.manager.SetOwnership(c.now, Ownership{Scope: new(int64(0))}), nil)
-	first := fmt.Sprintf(`{"cluster_id":"test","repository":%q,"scope":0,"last_cut":%q}`, c.stored.Repository, c.takeSnapshot())
+	formatLastSnapshot := func(id string) string { return fmt.Sprintf(`"last_snapshot":%q,"generation":1`, id) }
+	firstID := c.takeSnapshot()
+	first := fmt.Sprintf(`{"cluster_id":"test","repository":%q,"scope":0,"last_cut":%q}`, c.stored.Repository, firstID)
 	c.run(c.manager.SetRepository(c.now, "/other", false), nil)
-	expectLineage(`{"scope":0,"predecessors":[` + first + `]}`)
+	expectLineage(`{"scope":0,"predecessors":[` + first + `],` + formatLastSnapshot(firstID) + `}`)
 	c.replaceManager()
 	c.run(c.manager.SetOwnership(c.now, Ownership{LossCount: 1, Scope: new(int64(7))}), nil)
-	expectLineage(`{"scope":7,"predecessors":[` + first + `,{"cluster_id":"fork","repository":"/other","scope":0}]}`)
+	expectLineage(`{"scope":7,"predecessors":[` + first + `,{"cluster_id":"fork","repository":"/other","scope":0}],` + formatLastSnapshot(firstID) + `}`)
 	id := c.takeSnapshot()
 	c.run(c.manager.SetRepository(c.now, "/third", false), nil)
-	expectLineage(`{"scope":7,"predecessors":[{"cluster_id":"fork","repository":"/other","scope":7,"last_cut":"` + id + `"}]}`)
+	expectLineage(`{"scope":7,"predecessors":[{"cluster_id":"fork","repository":"/other","scope":7,"last_cut":"` + id + `"}],` + formatLastSnapshot(id) + `}`)
 }

@@ -17,7 +17,8 @@ func (c *coordinator) recordSeriesStart(ctx context.Context, store *repository.R
 	if header.GetTarget() != action.Target {
 		return fmt.Errorf("the cluster has left series %s", action.Series)
 	}
-	start := repository.SeriesStart{Series: action.Series, Time: action.Change.Time, Scope: header.Lineage.Scope, Predecessors: slices.Clone(header.Lineage.Predecessors)}
+	start := repository.SeriesStart{Series: action.Series, Time: action.Change.Time, Scope: header.Lineage.Scope, Predecessors: slices.Clone(header.Lineage.Predecessors),
+		LastSnapshot: header.Lineage.LastSnapshot, Generation: header.Lineage.Generation}
 	registers := c.system.Node.Witness.GetStore(c.system.GetTopology()).WithLocation(action.Repository).WithTimeout(catalog.CommitTimeout)
 	for index := range start.Predecessors {
 		predecessor := &start.Predecessors[index]

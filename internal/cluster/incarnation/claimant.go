@@ -83,6 +83,7 @@ func (c *Claimant) runOperation(current *topology.Topology) (outcome result) {
 	case operationSend:
 		outcome.newest, outcome.err = store.ClaimIncarnation(ctx, witness.Incarnation{
 			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), RecoveryTerm: c.core.recoveryTerm,
+			Time: time.Now().UTC(), TopologyVersion: current.Version,
 		})
 	case operationLeave:
 		outcome.err = c.leaveScope(store, current)

@@ -2,6 +2,9 @@ package membership
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,79 +23,135 @@ func runOnNode(t *testing.T, node *devcluster.Node, command ...any) error {
 	return client.Do(t.Context(), command...).Err()
 }
 
-// acceptBesideSilentLaterNode copies the disk of a single node, adds a later node, runs change, and removes the first. It then
-// accepts the copy while the later node is silent, and stops the copy.
-// So the later node has its own coordinator, and never hears from the accepted one.
-func acceptBesideSilentLaterNode(t *testing.T, change func(rollback), silence func(*devcluster.Node)) (r rollback, later *devcluster.Node) {
+// rollBackBesideLaterNode copies the disk of a single node, runs change, adds a later node and removes the first. It then runs
+// silence, and starts the copy, which waits. So the later node has its own coordinator, and never hears from the copy.
+func rollBackBesideLaterNode(t *testing.T, change func(r rollback, startCopy func()), silence func(*devcluster.Node)) (r rollback, later *devcluster.Node) {
 	r = rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}
-	original := r.Nodes()[0]
+	original, copyPath := r.Nodes()[0], filepath.Join(t.TempDir(), "copy")
+	r.rolledBack = original
 	r.writeKeys("old")
-	r.Must(original.Terminate())
-	restoreVolume := r.saveVolumes(original)
+	r.Must(errors.Join(original.Terminate(), original.SaveDisk(copyPath)))
+	startCopy := func() {
+		const message = "the disk was rolled back"
+		count := countLogLines(original, message)
+		r.Must(errors.Join(original.Wipe(), os.CopyFS(original.DataDirectory, os.DirFS(copyPath))))
+		r.hideCopy()
+		r.Must(original.Start())
+		testkit.WaitUntil(t, "the copy to wait", func() bool { return countLogLines(original, message) > count })
+	}
+	startTime := time.Now()
 	r.Must(original.Start())
 	r.MustBecomeHealthy()
-	joinTime := time.Now()
+	r.waitForStartRecords(startTime)
+	change(r, startCopy)
 	later = r.MustAddNode()
-	r.waitForStartRecords(joinTime)
-	change(r)
+	testkit.WaitUntil(t, "the later node to write its record", func() bool {
+		status := getStatus(t, r.Cluster)
+		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "registers", "nodes*", "[A-Z0-9]*"))
+		return len(slices.Compact(slices.Sorted(slices.Values(mapToBaseNames(paths))))) == 2
+	})
 	original.ExpectExit()
 	r.MustRunAdmin("node", "remove", formatID(original.ID()))
 	waitUntilReplaced(t, r.Cluster, original.ID(), 1)
 	r.writeKeys("new")
 	silence(later)
-
-	restoreVolume()
-	r.Must(original.Start())
-	waitForLog(t, original, "the disk was rolled back")
-	r.startUntilServing(func() { r.acceptDisks(original) }, original)
-	clustertest.WaitUntil(t, func() error { return runOnNode(t, original, "SET", "key:0", "accepted") })
-	r.Must(original.Terminate())
+	startCopy()
 	return r, later
+}
+
+func mapToBaseNames(paths []string) (names []string) {
+	for _, path := range paths {
+		names = append(names, filepath.Base(path))
+	}
+	return names
+}
+
+// acceptAndStopCopy returns once the accepted disk of r.rolledBack has taken a write, and has stopped.
+func (r rollback) acceptAndStopCopy() {
+	r.startUntilServing(func() { r.acceptDisks(r.rolledBack) }, r.rolledBack)
+	clustertest.WaitUntil(r.t, func() error { return runOnNode(r.t, r.rolledBack, "SET", "key:0", "accepted") })
+	r.Must(r.rolledBack.Terminate())
+}
+
+// expectAbandonment checks that later refuses clients until an operator accepts its disk.
+func (r rollback) expectAbandonment(later *devcluster.Node) {
+	t := r.t
+	for deadline := time.Now().Add(clustertest.Timeout); countLogLines(later, "earlier disks were accepted") == 0; time.Sleep(20 * time.Millisecond) {
+		if runOnNode(t, later, "GET", "key:0") == nil || runOnNode(t, later, "SET", "key:0", "lost") == nil || time.Now().After(deadline) {
+			t.Fatal("the later node serves the given-up data, or does not say why it refuses")
+		}
+	}
+	later.Kill()
+	r.acceptDisks(later)
+	r.Must(later.Start())
+	clustertest.WaitUntil(t, func() error { return runOnNode(t, later, "SET", "key:0", "chosen") })
 }
 
 func TestLaterNodeThatMissedAnAcceptanceDoesNotServe(t *testing.T) {
 	t.Parallel()
-	for name, silence := range map[string]func(*devcluster.Node){"Frozen": (*devcluster.Node).Pause, "Killed": (*devcluster.Node).Kill} {
+	for name, test := range map[string]struct {
+		isKilled bool
+		change   func(r rollback, startCopy func())
+	}{
+		"Frozen": {change: func(rollback, func()) {}},
+		"Killed": {isKilled: true, change: func(rollback, func()) {}},
+		"InAnotherRepository": {change: func(r rollback, _ func()) {
+			r.MustRunAdmin("snapshot", "settings", "--repository", r.t.TempDir())
+		}},
+		"AfterAnEarlierRollback": {change: func(r rollback, startCopy func()) {
+			r.MustCreateSnapshot()
+			r.Must(r.rolledBack.Terminate())
+			startCopy()
+			r.startUntilServing(func() { r.acceptDisks(r.rolledBack) }, r.rolledBack)
+			r.MustBecomeHealthy()
+			r.MustCreateSnapshot()
+		}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, later := acceptBesideSilentLaterNode(t, func(rollback) {}, silence)
-			if name == "Frozen" {
-				later.Resume()
-			} else {
-				r.Must(later.Start())
+			silence, resume := (*devcluster.Node).Pause, func(node *devcluster.Node) error { node.Resume(); return nil }
+			if test.isKilled {
+				silence, resume = (*devcluster.Node).Kill, (*devcluster.Node).Start
 			}
-			for deadline := time.Now().Add(clustertest.Timeout); countLogLines(later, "earlier disks were accepted") == 0; time.Sleep(20 * time.Millisecond) {
-				if runOnNode(t, later, "GET", "key:0") == nil || runOnNode(t, later, "SET", "key:0", "lost") == nil || time.Now().After(deadline) {
-					t.Fatal("the later node serves the given-up data, or does not say why it refuses")
-				}
-			}
-			// The operator can still choose the later history.
-			later.Kill()
-			r.acceptDisks(later)
-			r.Must(later.Start())
-			clustertest.WaitUntil(t, func() error { return runOnNode(t, later, "SET", "key:0", "chosen") })
+			r, later := rollBackBesideLaterNode(t, test.change, silence)
+			r.acceptAndStopCopy()
+			r.Must(resume(later))
+			r.expectAbandonment(later)
 		})
 	}
 }
 
-// The accepted disk knows only the former repository, so its fence does not reach the later node.
-func TestKnownIssueLaterNodeInAnotherRepositoryIsNotFenced(t *testing.T) {
+func TestAcceptedDiskDoesNotServeBesideALaterCoordinator(t *testing.T) {
 	t.Parallel()
-	location := t.TempDir()
-	_, later := acceptBesideSilentLaterNode(t, func(r rollback) {
-		r.MustRunAdmin("snapshot", "settings", "--repository", location)
-	}, (*devcluster.Node).Pause)
-	later.Resume()
+	r, later := rollBackBesideLaterNode(t, func(rollback, func()) {}, func(*devcluster.Node) {})
+	r.acceptDisks(r.rolledBack)
+	waitForLog(t, r.rolledBack, "runs as the coordinator, so the node waits")
+	clustertest.WaitUntil(t, func() error { return runOnNode(t, later, "SET", "key:0", "later") })
+	r.Must(later.Terminate())
+	r.acceptAndStopCopy()
+	r.Must(later.Start())
+	r.expectAbandonment(later)
+}
+
+// The copy, the repository and the silence equal those of a rollback whose later nodes are down.
+func TestKnownIssueAcceptedCopyFencesAStoppedOriginalThatHasAddedNodes(t *testing.T) {
+	t.Parallel()
+	r, original := rollBackBesideLaterNode(t, func(rollback, func()) {}, func(node *devcluster.Node) {
+		if err := node.Terminate(); err != nil {
+			t.Fatal(err)
+		}
+	})
+	r.acceptAndStopCopy()
+	r.Must(original.Start())
 	var violation error
-	for deadline := time.Now().Add(clustertest.Timeout); violation == nil && countLogLines(later, "earlier disks were accepted") == 0; time.Sleep(20 * time.Millisecond) {
-		if runOnNode(t, later, "SET", "key:0", "lost") == nil {
-			violation = errors.New("the later node has acknowledged a write")
+	clustertest.WaitUntil(t, func() error {
+		if countLogLines(original, "earlier disks were accepted") > 0 {
+			violation = errors.New("the copy has fenced its original")
+			return nil
 		}
-		if time.Now().After(deadline) {
-			t.Fatal("the later node neither serves nor says why it refuses")
-		}
-	}
-	testkit.ExpectFailure(t, violation, "^the later node has acknowledged a write$")
+		return runOnNode(t, original, "GET", "key:0")
+	})
+	testkit.ExpectFailure(t, violation, "^the copy has fenced its original$")
 }
 
 func TestAcceptedDiskServesAfterAnAbandonmentFromAFasterClock(t *testing.T) {

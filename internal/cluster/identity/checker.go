@@ -176,8 +176,8 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 			if c.laterWitnesses.waitForQueries(ctx); c.start.isBeyondDisk(c.laterWitnesses.getSeenSequence()) {
 				continue
 			}
-			if nodes := c.stopLaterNodes(); len(nodes) > 0 {
-				return wait{reasonLaterNodes, nodes}, nil
+			if pending := c.stopLaterNodes(); pending.reason != "" {
+				return pending, nil
 			}
 			c.laterNodes.excludingVersion.Store(0)
 			return wait{}, c.admitProcess(ctx)
@@ -231,7 +231,7 @@ func (c *checker) logWait(pending wait, attributes ...any) {
 
 func (c *checker) admitProcess(ctx context.Context) error {
 	if c.start.isBehind || c.isAcceptedInAdvance {
-		c.loadAbandonedVersion(ctx)
+		c.loadAbandonedVersion(ctx, c.Witness.GetStore(c.diskTopology))
 	}
 	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
 		c.HasCopiedDisk.Store(true)

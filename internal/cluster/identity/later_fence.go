@@ -3,7 +3,10 @@ package identity
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -14,69 +17,228 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
-// The later nodes of a clone belong to its original, so only a cluster that is proven silent is fenced.
+// The later nodes of a clone belong to its original, so only a history that is proven silent is fenced. A coordinator that
+// runs on a later node may belong to either, so the disk then neither fences nor serves until an operator accepts it again.
+
 var (
-	errCoordinatorRuns   = errors.New("a coordinator of this cluster runs elsewhere; if this node is a copy, run `stillpoint node fork`")
-	errLegacyCoordinator = errors.New("this disk predates the finalized upgrade from release 0.2.1, whose coordinator cannot be observed")
+	errLaterCoordinatorRuns = errors.New("a later node runs as the coordinator")
+	errSuccessorUnavailable = errors.New("cannot search for later nodes")
 )
 
-// fenceLaterNodes returns once no node that joined after accepted has a lease, and none that returns can get one while it
-// reaches the repository. It fences nothing if those nodes may belong to a running cluster.
-func (c *checker) fenceLaterNodes(accepted *topology.Topology) {
-	// The later nodes read the fence of the disk's own scope, which the accepted peers may have left since.
-	store, warning := c.Witness.GetStore(c.diskTopology), rate.Sometimes{Interval: warningInterval}
-	for c.laterNodes.excludingVersion.Load() != 0 {
-		err := c.requireSilence(store)
-		if err == nil {
-			err = store.WriteAbandonment(c.Context, c.diskTopology.Version, system.ComputeVersionAfterCopy(accepted), accepted.LastNodeID)
+// laterHistory is a store that has the records of later nodes.
+type laterHistory struct {
+	witness.Successor
+	store witness.Store
+	// isDiskStore is set if the disk's topology selects store.
+	isDiskStore bool
+}
+
+// laterFence stops the nodes that joined after the topology accepted.
+type laterFence struct {
+	*checker
+	accepted *topology.Topology
+	// hasRecordedNodes is set if the records in the disk's own store name later nodes.
+	hasRecordedNodes bool
+	// hasRepository is set if that store has answered during this start.
+	hasRepository bool
+	// skipsUnavailableStores is set once an operator has accepted the disk in spite of errSuccessorUnavailable.
+	skipsUnavailableStores bool
+}
+
+// fenceLaterNodes returns once no later node has a lease, and none that returns can get one while it reaches its repository.
+func (f *laterFence) fenceLaterNodes() {
+	table, warning := &f.laterNodes, rate.Sometimes{Interval: warningInterval}
+	defer func() { table.hasFenceEnded.Store(f.Context.Err() == nil) }()
+	if !f.diskTopology.ClusterVersion.Supports(base.FeatureIncarnations) {
+		if f.hasRecordedNodes {
+			f.warnOfUnfencedNodes("this disk predates the finalized upgrade from release 0.2.1, whose coordinator cannot be observed")
 		}
-		if err == nil {
-			c.watchLaterRecords(lease.ReformedFenceDuration)
-			break
+		return
+	}
+	for wasUnavailable := false; table.excludingVersion.Load() != 0; {
+		table.hasCaller.Store(len(table.listRunningNodes(f.accepted)) > 0)
+		err := f.fenceHistories()
+		if err == nil || f.Context.Err() != nil {
+			return
 		}
-		if errors.Is(err, errCoordinatorRuns) || errors.Is(err, errLegacyCoordinator) {
-			c.Logger.Warn("the nodes that joined after the state of this disk are not fenced, and can serve their own data", "reason", err)
-			break
+		warning.Do(func() { f.Logger.Warn("cannot fence the nodes that joined after the state of this disk", "error", err) })
+		switch {
+		case errors.Is(err, errLaterCoordinatorRuns) && !table.hasCaller.Load(): // Later nodes that call are told to exit.
+			f.revokeAcceptance(reasonLaterCoordinator)
+			for !hasAcceptance(f.Config.Directory) && syncutil.Sleep(f.Context, roundInterval) == nil {
+			}
+			table.fenceObstacle.Store(nil)
+			wasUnavailable = false
+		case !errors.Is(err, errSuccessorUnavailable):
+		case wasUnavailable && hasAcceptance(f.Config.Directory):
+			f.skipsUnavailableStores = true
+		case !wasUnavailable:
+			f.revokeAcceptance(reasonLaterRepository)
+			wasUnavailable = true
 		}
-		warning.Do(func() {
-			c.Logger.Warn("cannot fence the nodes that joined after the state of this disk; repair the repository", "error", err)
+		_ = syncutil.Sleep(f.Context, system.RetryInterval)
+	}
+}
+
+func (f *laterFence) revokeAcceptance(reason waitReason) {
+	discardAcceptance(f.Config.Directory)
+	f.laterNodes.fenceObstacle.Store(&reason)
+}
+
+func (f *laterFence) warnOfUnfencedNodes(reason any) {
+	f.Logger.Warn("the nodes that joined after the state of this disk are not fenced, and can serve their own data", "reason", reason)
+}
+
+// classifyError returns the result of fenceHistories for err, which may be nil, from a store other than the disk's own.
+func (f *laterFence) classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if f.skipsUnavailableStores {
+		f.warnOfUnfencedNodes(err)
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errSuccessorUnavailable, err)
+}
+
+// hasClusterLeftScope reports whether the peers were accepted earlier, and already run in a successor of the disk's scope.
+func (f *laterFence) hasClusterLeftScope() bool {
+	return witness.GetScope(f.GetTopology()).ID != witness.GetScope(f.diskTopology).ID
+}
+
+func (f *laterFence) listHistories() (histories []laterHistory, err error) {
+	diskStore, origin := f.Witness.GetStore(f.diskTopology), witness.NewSuccessor(f.diskTopology)
+	var successors []witness.Successor
+	if f.hasRepository && !f.hasClusterLeftScope() {
+		successors, err = diskStore.ListSuccessors(f.Context)
+	}
+	if err := f.classifyError(err); err != nil {
+		return nil, err
+	}
+	if f.hasRecordedNodes && !slices.ContainsFunc(successors, origin.HasSameFence) {
+		successors = append(successors, origin)
+	}
+	for _, successor := range successors {
+		// The store has no topology. Stops of the disk's voters prove nothing, because later nodes may have replaced them.
+		history := laterHistory{successor, diskStore.WithSuccessor(successor), successor.HasSameFence(origin)}
+		hasLaterNodes := f.hasRecordedNodes
+		if !history.isDiskStore {
+			tokens, err := history.store.ListRecordTokens(f.Context)
+			if err := f.classifyError(err); err != nil {
+				return nil, err
+			}
+			hasLaterNodes = slices.ContainsFunc(tokens, func(token string) bool { return f.GetTopology().FindToken(token) == nil })
+		}
+		if hasLaterNodes {
+			histories = append(histories, history)
+		}
+	}
+	return histories, nil
+}
+
+// fenceHistories is one attempt of fenceLaterNodes.
+func (f *laterFence) fenceHistories() error {
+	histories, err := f.listHistories()
+	if err != nil {
+		return err
+	}
+	f.laterNodes.hasHistories.Store(len(histories) > 0)
+	isRunning := make([]bool, len(histories))
+	observations, ctx := errgroup.WithContext(f.Context)
+	for index, history := range histories {
+		observations.Go(func() (err error) {
+			isRunning[index], err = f.observeHistory(ctx, history)
+			if history.isDiskStore || errors.Is(err, errLaterCoordinatorRuns) {
+				return err
+			}
+			isRunning[index] = isRunning[index] || err != nil
+			return f.classifyError(err)
 		})
-		if syncutil.Sleep(c.Context, system.RetryInterval) != nil {
-			break
+	}
+	if err := observations.Wait(); err != nil {
+		return err
+	}
+	// A cluster that runs can return to a former repository, where it would find the fence of its scope.
+	runningScopes := map[string]bool{}
+	for index, history := range histories {
+		runningScopes[history.Scope.ID] = runningScopes[history.Scope.ID] || isRunning[index]
+	}
+	histories = slices.DeleteFunc(histories, func(history laterHistory) bool { return runningScopes[history.Scope.ID] })
+	for _, history := range histories {
+		if err = f.writeAbandonment(history); !history.isDiskStore {
+			err = f.classifyError(err)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	c.laterNodes.hasFenceEnded.Store(c.Context.Err() == nil)
+	f.laterNodes.fenceObstacle.Store(nil)
+	var leaseWaits errgroup.Group
+	for _, history := range histories {
+		leaseWaits.Go(func() error {
+			if history.isDiskStore {
+				history.store = f.recorder.getStore() // The accepted peers may have left it since.
+			}
+			f.watchLaterRecords(f.Context, history.store, lease.ReformedFenceDuration)
+			return nil
+		})
+	}
+	return leaseWaits.Wait()
 }
 
-// requireSilence returns nil once the records of the later nodes are quiet, if no coordinator has claimed the incarnation
-// of store since the call. A clone that waits for its original must not fence it during a later outage.
-func (c *checker) requireSilence(store witness.Store) error {
-	if !c.diskTopology.ClusterVersion.Supports(base.FeatureIncarnations) {
-		return errLegacyCoordinator
-	}
-	// This store has no topology. Stops of the disk's voters prove nothing, because later nodes may have replaced them.
-	store = store.WithScopeNumber(witness.GetScope(c.diskTopology).GetNumber())
-	first, err := store.ReadIncarnation(c.Context)
+// observeHistory returns once a coordinator has claimed the incarnation of history since the call, or else once the records
+// of its later nodes are quiet. A clone that waits for its original must not fence it during a later outage.
+func (f *laterFence) observeHistory(ctx context.Context, history laterHistory) (isRunning bool, err error) {
+	first, err := history.store.ReadIncarnation(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
-	isQuiet, err := store.ObserveIncarnation(c.Context)
-	for err == nil && isQuiet && !c.laterNodes.areRecordsQuiet.Load() {
-		err = syncutil.Sleep(c.Context, roundInterval)
-	}
+	recordsContext, cancel := context.WithCancel(ctx)
+	var recordWatch errgroup.Group
+	defer func() { cancel(); _ = recordWatch.Wait() }()
+	recordWatch.Go(func() error {
+		if !history.isDiskStore {
+			f.watchLaterRecords(recordsContext, history.store, laterRecordTimeout)
+		}
+		for history.isDiskStore && !f.laterNodes.areRecordsQuiet.Load() && syncutil.Sleep(recordsContext, roundInterval) == nil {
+		}
+		return nil
+	})
+	isQuiet, err := history.store.ObserveIncarnation(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
-	last, err := store.ReadIncarnation(c.Context)
-	if err == nil && (!isQuiet || last.Claim != first.Claim) {
-		return errCoordinatorRuns
+	if isQuiet {
+		_ = recordWatch.Wait()
 	}
-	return err
+	last, err := history.store.ReadIncarnation(ctx)
+	switch {
+	case err != nil || isQuiet && last.Claim == first.Claim:
+		return false, err
+	case !f.laterNodes.isLocalNode(last.Coordinator) && !f.hasClusterLeftScope():
+		return true, fmt.Errorf("%w: node %d writes to the repository %s", errLaterCoordinatorRuns, last.Coordinator, history.Repository)
+	}
+	// Either this cluster is the one that runs, or two processes act as that node.
+	f.warnOfUnfencedNodes("a coordinator of this cluster runs elsewhere; if this node is a copy, run `stillpoint node fork`")
+	return true, nil
 }
 
-// loadAbandonedVersion keeps an accepted disk out of the abandonment in its scope, whose version stems from another clock.
-func (c *checker) loadAbandonedVersion(ctx context.Context) {
+func (f *laterFence) writeAbandonment(history laterHistory) error {
+	// A successor above the accepted topology was written by a cluster that has outlived any abandonment up to its version.
+	outlivedVersion, newest := f.diskTopology.Version, f.accepted
+	if history.TopologyVersion > f.GetTopology().Version {
+		outlivedVersion, newest = history.TopologyVersion, &topology.Topology{Version: history.TopologyVersion}
+	}
+	if err := history.store.WriteAbandonment(f.Context, outlivedVersion, system.ComputeVersionAfterCopy(newest), f.accepted.LastNodeID); err != nil {
+		return err
+	}
+	f.loadAbandonedVersion(f.Context, history.store)
+	return nil
+}
+
+// loadAbandonedVersion keeps an accepted disk out of the abandonment in store, whose version stems from another clock.
+func (c *checker) loadAbandonedVersion(ctx context.Context, store witness.Store) {
 	// After an error, the clock of the first coordinator decides.
-	version, _ := c.Witness.GetStore(c.diskTopology).ReadAbandonedVersion(ctx)
-	c.AbandonedVersion.Store(version)
+	version, _ := store.ReadAbandonedVersion(ctx)
+	c.AbandonedVersion.Store(max(version, c.AbandonedVersion.Load()))
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // A later node counts as stopped once it has not called for laterNodeTimeout, and has not renewed its record for
@@ -34,6 +36,13 @@ type laterNodeTable struct {
 	// areRecordsQuiet is set once watchLaterRecords has ended, and hasFenceEnded once fenceLaterNodes has.
 	areRecordsQuiet, hasFenceEnded atomic.Bool
 	watchOnce, fenceOnce           sync.Once
+	// hasHistories is set once fenceLaterNodes has found the records of later nodes.
+	hasHistories atomic.Bool
+	// hasCaller is set if a later node has called during its current attempt.
+	hasCaller atomic.Bool
+	// fenceObstacle is set while it needs another acceptance.
+	fenceObstacle atomic.Pointer[waitReason]
+	localNodes    atomic.Pointer[[]base.NodeID]
 
 	mutex     sync.Mutex
 	callTimes map[base.NodeID]time.Time
@@ -50,6 +59,7 @@ func (t *laterNodeTable) recordCall(current *topology.Topology, node base.NodeID
 		t.callTimes = map[base.NodeID]time.Time{}
 	}
 	t.callTimes[node] = time.Now()
+	t.hasCaller.Store(true)
 }
 
 func (t *laterNodeTable) listRunningNodes(current *topology.Topology) []base.NodeID {
@@ -66,58 +76,73 @@ func (t *laterNodeTable) isExcluded(current *topology.Topology, node base.NodeID
 	return node > current.LastNodeID && current.Version == t.excludingVersion.Load()
 }
 
-// stopLaterNodes precedes the admission of a disk, and returns the later nodes that still run. They are told to stop only
-// if a majority of the system group is rolled back, because they could otherwise belong to a cluster that continues.
-func (c *checker) stopLaterNodes() []base.NodeID {
+// isLocalNode reports whether node is this one, or a witness that has answered it.
+func (t *laterNodeTable) isLocalNode(node base.NodeID) bool {
+	nodes := t.localNodes.Load()
+	return nodes != nil && slices.Contains(*nodes, node)
+}
+
+// stopLaterNodes precedes the admission of a disk, and returns the zero value once no later node can serve. They are told to
+// stop only if a majority of the system group is rolled back, because they could otherwise belong to a cluster that continues.
+func (c *checker) stopLaterNodes() wait {
 	if !c.start.isBehind {
-		return nil
+		return wait{}
 	}
-	current := c.GetTopology()
+	current, later := c.GetTopology(), &c.laterNodes
 	isMajorityBehind := len(c.start.selectByAnswer(c.start.voters, answerBehind, answerRolledBack)) >= c.start.voterQuorum
-	if isMajorityBehind && c.laterNodes.excludingVersion.Swap(current.Version) != current.Version {
+	if isMajorityBehind && later.excludingVersion.Swap(current.Version) != current.Version {
 		c.Transport.RecheckPeers()
 	}
-	running := c.laterNodes.listRunningNodes(current)
+	later.localNodes.Store(new(append(filterNodes(mergeNodes(c.start.peers, c.start.voters), c.start.hasAnswered), c.GetID())))
+	nodes := later.listRunningNodes(current)
 	recorded := filterNodes(c.recordedNodes, func(node base.NodeID) bool { return node > current.LastNodeID })
-	if len(recorded) == 0 {
-		return running
-	}
-	later := &c.laterNodes
-	later.watchOnce.Do(func() {
-		c.Routines.Go(func() {
-			c.watchLaterRecords(laterRecordTimeout)
-			later.areRecordsQuiet.Store(true)
+	if len(recorded) > 0 {
+		later.watchOnce.Do(func() {
+			c.Routines.Go(func() {
+				c.watchLaterRecords(c.Context, c.recorder.getStore(), laterRecordTimeout)
+				later.areRecordsQuiet.Store(true)
+			})
 		})
-	})
-	needsFence := later.excludingVersion.Load() != 0
+	}
+	needsFence := later.excludingVersion.Load() != 0 && (len(recorded) > 0 || c.start.isRecordRead[c.GetID()])
 	if needsFence {
-		later.fenceOnce.Do(func() { c.Routines.Go(func() { c.fenceLaterNodes(current) }) })
+		fence := &laterFence{checker: c, accepted: current, hasRecordedNodes: len(recorded) > 0, hasRepository: c.start.isRecordRead[c.GetID()]}
+		later.fenceOnce.Do(func() { c.Routines.Go(fence.fenceLaterNodes) })
 	}
-	if later.areRecordsQuiet.Load() && (!needsFence || later.hasFenceEnded.Load()) {
-		return running
+	isFencing := needsFence && !later.hasFenceEnded.Load()
+	if isFencing || !later.areRecordsQuiet.Load() {
+		nodes = mergeNodes(nodes, recorded)
 	}
-	return mergeNodes(running, recorded)
+	switch obstacle := later.fenceObstacle.Load(); {
+	case isFencing && obstacle != nil:
+		return wait{reason: *obstacle}
+	case len(nodes) > 0 || isFencing && later.hasHistories.Load():
+		return wait{reasonLaterNodes, nodes}
+	case isFencing:
+		return wait{reason: reasonLaterSearch}
+	}
+	return wait{}
 }
 
 // watchLaterRecords returns once each unlisted node has recorded its stop, or has not renewed its record for timeout. A later
 // node that is cut off from this one gets its leases from the repository, and so would go on serving.
-func (c *checker) watchLaterRecords(timeout time.Duration) {
-	store, sequences := c.recorder.getStore(), map[string]uint64{}
+func (c *checker) watchLaterRecords(ctx context.Context, store witness.Store, timeout time.Duration) {
+	sequences := map[string]uint64{}
 	for changeTime := time.Now(); ; {
 		readTime := time.Now()
-		tokens, err := store.ListRecordTokens(c.Context)
+		tokens, err := store.ListRecordTokens(ctx)
 		hasUnstoppedNode := err != nil
 		for _, token := range tokens {
 			if c.GetTopology().FindToken(token) != nil {
 				continue
 			}
-			record, err := store.ReadRecord(c.Context, token)
+			record, err := store.ReadRecord(ctx, token)
 			hasUnstoppedNode = hasUnstoppedNode || !record.IsStopped
 			if err == nil && !record.IsStopped && record.Sequence != sequences[token] {
 				sequences[token], changeTime = record.Sequence, time.Now()
 			}
 		}
-		if !hasUnstoppedNode || readTime.Sub(changeTime) >= timeout || syncutil.Sleep(c.Context, system.RetryInterval) != nil {
+		if !hasUnstoppedNode || readTime.Sub(changeTime) >= timeout || syncutil.Sleep(ctx, system.RetryInterval) != nil {
 			return
 		}
 	}

@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -132,13 +131,27 @@ func (g *Grantor) MaintainFence() {
 		_ = g.holder.Witness.GetStore(g.GetTopology()).MarkCluster(g.Context())
 	}
 	var alignmentTime time.Time
+	var published witness.Successor
 	isPauseAligned := false
 	for syncutil.Sleep(g.Context(), system.RetryInterval) == nil {
 		g.fenceFormerRepositories(g.Context())
 		if time.Since(alignmentTime) >= fenceAlignmentInterval && g.alignFence() == nil {
 			alignmentTime, isPauseAligned = time.Now(), isPauseAligned || g.alignPause() == nil
 		}
+		published = g.publishSuccessor(published)
 	}
+}
+
+// publishSuccessor shows earlier disks the scope of a cluster that has left its first one, or has outlived an abandonment.
+// It returns what it has written, or else published, which is its last result.
+func (g *Grantor) publishSuccessor(published witness.Successor) witness.Successor {
+	current := g.GetTopology()
+	successor := witness.NewSuccessor(current)
+	isDue := !successor.HasSameFence(published) && (successor.Scope.ID != "" || g.holder.AbandonedVersion.Load() != 0)
+	if !isDue || !g.holder.Witness.IsOwner(current) || g.holder.Witness.GetStore(current).WriteSuccessor(g.Context(), successor) != nil {
+		return published
+	}
+	return successor
 }
 
 // alignFence publishes a re-forming of the system group, and leaves the fence of a history that the whole cluster
@@ -153,9 +166,7 @@ func (g *Grantor) alignFence() error {
 	case published.version > current.Version && g.holder.IsSeparatedFrom(published.author):
 		err = errFenced
 	case published.version > current.Version:
-		scope := witness.GetScope(current)
-		scope.ID = rand.Text()
-		document, _ := json.Marshal(scope) // Its times were decoded from JSON.
+		document, _ := json.Marshal(witness.GetScope(current).WithNewID()) // Its times were decoded from JSON.
 		err = g.Update(system.Update{Puts: []system.Put{{Key: witness.ScopeKey, Value: document}}})
 	case published.version < current.GetShard(topology.SystemShard).RecoveryTerm:
 		_, err = g.publishFence(g.Context())
@@ -172,8 +183,9 @@ func (g *Grantor) fenceFormerRepositories(ctx context.Context) {
 	var writes sync.WaitGroup
 	for _, location := range system.ListFormerRepositories(current) {
 		writes.Go(func() {
-			// The record comes second, so that no failure of it delays the fence.
-			if g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil {
+			// The fence comes first, so that no other failure delays it.
+			if g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil ||
+				g.holder.Witness.GetStore(current).WithLocation(location).WriteSuccessor(ctx, witness.NewSuccessor(current)) != nil {
 				return
 			}
 			// After a failure, the next term publishes the fence again.

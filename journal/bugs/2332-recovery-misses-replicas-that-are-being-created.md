@@ -4,11 +4,14 @@
 
 **Symptom.** The command was planned 0.2 s after the nodes had started from copies, and exited with 0 without a recovery. A shard then had no leader.
 
-**Cause, from the logs and the code.** A shard whose copies all predate a restore counts as lost only once each of its nodes lists an empty replica. The node with the earlier copy
-had not yet received the topology, or not yet created that replica.
+**Cause.** A shard whose copies all predate a restore counts as lost only once each of its nodes lists an empty replica. The node with the earlier copy
+had not yet received the topology, or not yet created that replica, and the plan took the shard for a healthy one.
 
-**Fix.** A node lists its replicas once it has the caller's topology and every replica that this gives it, or after 2 s. Treating a missing replica as lost was rejected, because it could replace a shard that is about to start.
+**Fix.** There is no plan while a shard has no state on any node, and lacks a replica on a running one. The command asks again for 15 s, and then fails and names the node.
+A lost system group is still re-formed first, because that node may need a coordinator to get the topology.
 
-**Cost.** Each plan can take 2 s longer while a node has an older topology and there is no coordinator. A node that needs more than 2 s still makes the command miss the shard, and a second run finds it.
+**Tests.** reform `TestPlanNeedsEachReplicaOfAShardWithoutAState`, `TestShardIsLostIfAllItsReplicasAwaitAState`.
 
-**Test.** `TestInventoryWaitsForTheReplicasOfTheCallersTopology` covers the wait. The race itself showed once, and I did not force it on real processes.
+**Cost.** A node that cannot create such a replica blocks the recovery of all shards until it is stopped.
+
+**Failed attempts.** At first each node delayed its list by up to 2 s, and a slower node still caused the exit with 0. Treating a missing replica as lost could replace a shard that is about to start.

@@ -122,13 +122,12 @@ func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVe
 			return inventory{}, err
 		}
 	}
-	current, logs, err := listSettledLogs(ctx, s.GetID(), knownVersion, s.GetTopology, s.ListLocalLogs)
+	logs, err := s.ListLocalLogs(current)
 	return inventory{Delta: current.EncodeDelta(knownVersion), Logs: logs}, err
 }
 
-// CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It
-// needs no coordinator.
-func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
+// queryInventories is one attempt of CollectLogs.
+func (s *Service) queryInventories(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	var present []base.NodeID

@@ -144,31 +144,20 @@ type ShardRecovery struct {
 
 // PlanRecovery finds the lost groups of current. logs has an entry for each node that responds.
 func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog, backup Backup, now time.Time) (RecoveryPlan, error) {
-	if err := backup.checkTopology(current); err != nil {
+	if err := cmp.Or(backup.checkTopology(current), checkReplicasExist(current, logs)); err != nil {
 		return RecoveryPlan{}, err
 	}
-	survivors := make([][]ReplicaLog, current.GetShardCount()+1)
+	survivors := listSurvivors(current, logs)
 	var absentMembers []base.NodeID
 	receivers := listReceivers(current, logs)
 	for _, node := range current.Nodes {
-		nodeLogs, isResponsive := logs[node.ID]
-		if !isResponsive && node.Mode != topology.ModeLost {
+		if _, isResponsive := logs[node.ID]; !isResponsive && node.Mode != topology.ModeLost {
 			absentMembers = append(absentMembers, node.ID)
-		}
-		for _, log := range nodeLogs {
-			// The topology need not list a node that has a savedSystemState.
-			isSaved := log.Group == base.SystemGroup && log.Replica < current.GetShard(topology.SystemShard).RecoveredReplica && !log.IsActive
-			if isSaved || current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
-				survivors[log.Group.Shard()] = append(survivors[log.Group.Shard()], log)
-			}
 		}
 	}
 	plan := RecoveryPlan{LostNodes: []base.NodeID{}, Shards: []ShardRecovery{}}
 	for id, shard := range current.Groups {
-		absentNodes := slices.DeleteFunc(system.ListNodes(slices.Concat(shard.Replicas, shard.Departing)), func(node base.NodeID) bool {
-			_, isResponsive := logs[node]
-			return isResponsive
-		})
+		absentNodes := listAbsentNodes(shard, logs)
 		if !isMajorityLost(shard, survivors[id], absentNodes) {
 			if err := backup.checkServingGroup(current.GetGroupID(id), survivors[id]); err != nil {
 				return plan, err
@@ -198,6 +187,28 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 	slices.Sort(plan.LostNodes)
 	plan.LostNodes = slices.Compact(plan.LostNodes)
 	return plan, nil
+}
+
+// listSurvivors returns the logs of each group of current, by shard id.
+func listSurvivors(current *topology.Topology, logs map[base.NodeID][]ReplicaLog) [][]ReplicaLog {
+	survivors := make([][]ReplicaLog, current.GetShardCount()+1)
+	for _, node := range current.Nodes {
+		for _, log := range logs[node.ID] {
+			// The topology need not list a node that has a savedSystemState.
+			isSaved := log.Group == base.SystemGroup && log.Replica < current.GetShard(topology.SystemShard).RecoveredReplica && !log.IsActive
+			if isSaved || current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
+				survivors[log.Group.Shard()] = append(survivors[log.Group.Shard()], log)
+			}
+		}
+	}
+	return survivors
+}
+
+func listAbsentNodes(shard *topology.Shard, logs map[base.NodeID][]ReplicaLog) []base.NodeID {
+	return slices.DeleteFunc(system.ListNodes(slices.Concat(shard.Replicas, shard.Departing)), func(node base.NodeID) bool {
+		_, isResponsive := logs[node]
+		return isResponsive
+	})
 }
 
 // listReceivers returns the responsive nodes that load shards from a cut. Drained nodes do so if there is no other, because

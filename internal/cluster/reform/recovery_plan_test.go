@@ -152,8 +152,8 @@ func TestShardIsLostIfAllItsReplicasAwaitAState(t *testing.T) {
 	for index, replica := range editor.GetShard(1).Replicas {
 		logs[replica.Node()] = append(logs[replica.Node()], ReplicaLog{Group: editor.GetGroupID(1), Replica: replica})
 		plan, err := PlanRecovery(editor.Topology, logs, Backup{ID: "point", Positions: map[base.ShardID]LogPosition{1: {1, 5}}}, time.Time{})
-		if isExpected := index == 2; err != nil || (len(plan.Shards) == 1) != isExpected {
-			t.Errorf("%d waiting replicas: plan = %+v, %v; expected a lost shard: %t", index+1, plan, err, isExpected)
+		if isExpected := index == 2; (err == nil) != isExpected || (len(plan.Shards) == 1) != isExpected {
+			t.Errorf("%d waiting replicas: plan = %+v, %v; expected a lost shard, and not an error: %t", index+1, plan, err, isExpected)
 		}
 	}
 }

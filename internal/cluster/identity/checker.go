@@ -125,7 +125,15 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 			}
 		}
 		c.start.beginRound(c.describeCircumstances())
+		if err := c.start.checkObjection(); err != nil {
+			return err
+		}
 		c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
+		if c.start.objection != nil {
+			if err := c.claims.markAsBehind(c.start.history.Durable); err != nil {
+				return err
+			}
+		}
 		pending, err := c.executeActions(ctx)
 		if err != nil || pending.reason == "" {
 			return err

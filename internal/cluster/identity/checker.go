@@ -222,10 +222,13 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	if !c.start.isMoved && pending.reason != reasonLaterNodes {
 		c.SetAwaitedNodes(pending.nodes, repositoryError)
 	}
-	if repositoryError == "" {
-		c.logWait(pending)
-	} else {
+	switch {
+	case repositoryError != "":
 		c.logWait(pending, "repository_error", repositoryError)
+	case pending.reason == reasonLastReplica && c.start.objection != nil:
+		c.logWait(pending, "evidence", c.start.objection)
+	default:
+		c.logWait(pending)
 	}
 	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
 }

@@ -3,12 +3,14 @@ package repository
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/memory"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
@@ -67,4 +69,19 @@ func TestTimeAfterTheLastUseOfARepositoryIsRefused(t *testing.T) {
 	claimIncarnation(2, 2*time.Hour) // Both locations are the same repository.
 	c.expectTimeResult(formatSelector(2*time.Hour+time.Second), last, "")
 	c.expectTimeResult("@now", last, "")
+}
+
+// A repository that could not record the move has the same objects as one whose cluster is lost.
+func TestKnownIssueNowSelectsTheLastCutAfterAnUnrecordedMove(t *testing.T) {
+	former, _ := newMapCluster(t)
+	other, _ := newMapCluster(t)
+	startTime := former.now.Add(time.Hour)
+	last := former.publishCutAt(KindScheduled, startTime, func(*Cut) {})
+	newModelCluster(t, other.target, NewForkID(former.id, 1), 2).publishCutAt(KindScheduled, startTime.Add(time.Minute), func(*Cut) {})
+	former.expectTimeResult(formatTimeSelector(startTime.Add(time.Hour)), last, "another one")
+	var violation error
+	if selected, err := NewSelector(former.target).ResolveRestoreSource(t.Context(), "@now", ""); err == nil {
+		violation = fmt.Errorf("@now selects %s", selected.ID)
+	}
+	testkit.ExpectFailure(t, violation, "^@now selects "+last.ID+"$")
 }

@@ -17,5 +17,6 @@ times within a longer recovery interval, which `TestRestoreAcceptsATimeBeforeThe
 **Cost.** A time over 10 s after a cluster has stopped is refused, after 12.5 s, where it selected the last cut. A future time waits up to 5 s for a running cluster.
 
 **Limit.** A move that the former repository could not record, and a copy that the cluster never uses, have the same objects as a crash. There `@now` selects the last cut, and so does a time up to 10 s after the last claim.
+`TestKnownIssueNowSelectsTheLastCutAfterAnUnrecordedMove` shows it.
 
 **Tests.** `TestTimeAfterTheLastUseOfARepositoryIsRefused`, `TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts`, `TestTimeIsRefusedInAFormerRepository`.

@@ -76,6 +76,22 @@ func TestScanOfAWipedNodeReturnsTheKeysThatItLed(t *testing.T) {
 	}
 }
 
+func TestScanOfTheReplacementOfARemovedNodeReturnsAllKeys(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 12})
+	writeKeys(t, cluster, scanKeyCount)
+	replaced, keys := cluster.Nodes()[3], map[string]int{}
+	formerID := replaced.ID()
+	cluster.Must(replaced.Wipe())
+	cluster.MustRunAdmin("node", "remove", fmt.Sprint(formerID))
+	cluster.Must(replaced.Start())
+	cluster.Must(replaced.WaitUntilListening(t.Context()))
+	cluster.MustBecomeHealthy()
+	if scanNode(t, replaced, "COUNT 70", keys); len(keys) != scanKeyCount {
+		t.Errorf("the scan of the replacement returned %d keys, expected %d", len(keys), scanKeyCount)
+	}
+}
+
 func TestRestoreIntoAnotherShardCountKeepsTheIDsOfAllBuckets(t *testing.T) {
 	t.Parallel()
 	const retention = 8 * time.Second

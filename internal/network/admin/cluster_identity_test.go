@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/auth"
@@ -21,8 +22,8 @@ func startClusterMember(t *testing.T, getClusterID func() string, knownAddresses
 	return serveClusterMember(t, listener, getClusterID, append(knownAddresses, listener.Addr().String()))
 }
 
-func serveClusterMember(t *testing.T, listener net.Listener, getClusterID func() string, knownAddresses []string) (address string) {
-	server := NewServer(Options{GetClusterID: getClusterID, ListAdminAddresses: func() []string { return knownAddresses }})
+func serveClusterMember(t *testing.T, listener net.Listener, getClusterID func() string, knownAddresses []string, formerAddresses ...string) (address string) {
+	server := NewServer(Options{GetClusterID: getClusterID, ListAdminAddresses: func() NodeAddresses { return NodeAddresses{knownAddresses, formerAddresses} }})
 	postClusterID.Handle(server, func(context.Context, Empty) (string, error) { return getClusterID(), nil })
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
@@ -107,6 +108,34 @@ func TestSilentAddressIsAcceptedIfTheClusterIsReachedThroughTunnels(t *testing.T
 	response, err := postClusterID.Call(t.Context(), newTestClient(t, ClientOptions{}, tunnel, listenWithoutAnswering(t)), Empty{})
 	if response != "production" || err != nil {
 		t.Errorf("response = %q, %v; expected production", response, err)
+	}
+}
+
+// delayedListener accepts each connection late, like a tunnel over a long link.
+type delayedListener struct{ net.Listener }
+
+func (l delayedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	time.Sleep(3 * identificationDelay)
+	return connection, err
+}
+
+func TestSlowTunnelToAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	advertised := []string{"127.0.0.1:1", "127.0.0.1:2"}
+	stale := serveClusterMember(t, listenOnLoopback(t), func() string { return "production" }, advertised)
+	intended := serveClusterMember(t, delayedListener{listenOnLoopback(t)}, func() string { return "drill" }, advertised)
+	if response, err := postClusterID.Call(t.Context(), newTestClient(t, ClientOptions{}, intended, stale), Empty{}); !errors.Is(err, ErrWrongCluster) {
+		t.Errorf("response = %q, %v; expected ErrWrongCluster", response, err)
+	}
+}
+
+func TestSlowClusterAtTheAddressOfAFormerNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	intended, listener := serveClusterMember(t, delayedListener{listenOnLoopback(t)}, func() string { return "drill" }, nil), listenOnLoopback(t)
+	stale := serveClusterMember(t, listener, func() string { return "production" }, []string{listener.Addr().String()}, intended)
+	if response, err := postClusterID.Call(t.Context(), newTestClient(t, ClientOptions{}, intended, stale), Empty{}); !errors.Is(err, ErrWrongCluster) {
+		t.Errorf("response = %q, %v; expected ErrWrongCluster", response, err)
 	}
 }
 

@@ -47,7 +47,7 @@ type Options struct {
 	// GetClusterID returns the id of the node's cluster, or "" before it has joined one.
 	GetClusterID func() string
 	// ListAdminAddresses returns the admin addresses of the cluster's present and former nodes. It may be nil.
-	ListAdminAddresses func() []string
+	ListAdminAddresses func() NodeAddresses
 	// UpdateRequestLog atomically edits the coordinator's recent requests, oldest first. It may be nil.
 	UpdateRequestLog func(edit func([]LoggedRequest) (_ []LoggedRequest, isChanged bool)) error
 	// CheckReady returns why /readyz fails, or nil.
@@ -116,7 +116,7 @@ func NewServer(options Options) *Server {
 		return roleNames, nil
 	})
 	if options.ListAdminAddresses != nil {
-		listAddressesRoute.Handle(s, func(context.Context, Empty) ([]string, error) { return options.ListAdminAddresses(), nil })
+		listAddressesRoute.Handle(s, func(context.Context, Empty) (NodeAddresses, error) { return options.ListAdminAddresses(), nil })
 	}
 	s.addFaultRoutes()
 	return s

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,8 +22,14 @@ import (
 // UnknownAddressAdvice precedes the cluster's id at the end of the error for an address that the cluster does not know.
 const UnknownAddressAdvice = "correct --admin, or give --cluster "
 
+// NodeAddresses has the admin addresses of a cluster's members, and of the nodes that have left it most recently.
+type NodeAddresses struct {
+	Members []string `json:"members"`
+	Former  []string `json:"former"`
+}
+
 // listAddressesRoute returns Options.ListAdminAddresses. It needs no coordinator.
-var listAddressesRoute = Route[Empty, []string]{Method: http.MethodGet, Path: "/v1/admin-addresses", Role: auth.RoleAny}
+var listAddressesRoute = Route[Empty, NodeAddresses]{Method: http.MethodGet, Path: "/v1/node-addresses", Role: auth.RoleAny}
 
 // RefuseUnknownAddresses makes a GET fail like a POST if an address is silent and unknown to the cluster. A caller
 // needs it if it acts on the response.
@@ -33,32 +40,29 @@ func (c *Client) SelectCluster(id string) { c.bindToCluster(id, nil) }
 
 // checkSilentAddresses asks the node at index about the addresses that have not named the client's cluster.
 // If one is unknown to it, a POST fails with ErrWrongCluster, and the first GET logs a warning. So does a POST if that
-// node's own address is unknown too.
+// node's own address is unknown too. A POST also fails if an address that is not a member's answers late for another cluster.
 func (c *Client) checkSilentAddresses(ctx context.Context, index int, method string) error {
 	bound, isRefused := c.cluster.Load(), method != http.MethodGet || c.refusesUnknownAddresses.Load()
 	if bound == nil || len(bound.silentIndexes) == 0 || c.options.AcceptsUnknownAddresses || !isRefused && c.hasWarned.Load() {
 		return nil
 	}
-	unknownIndexes, err := c.findUnknownAddresses(ctx, index, slices.Concat(bound.silentIndexes, []int{index}))
-	if err != nil {
-		return err
+	known, err := c.listNodeAddresses(ctx, index)
+	if errors.Is(err, ErrNotFound) {
+		c.cluster.Store(&boundCluster{id: bound.id}) // Release 0.3.0 lacks the route, and must stay operable with dead nodes.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("list the admin addresses of the cluster: %w", err)
 	}
 	// If the node that answers is unknown too, the client uses other addresses than the cluster, as through tunnels.
-	if last := len(unknownIndexes) - 1; last >= 0 && unknownIndexes[last] == index {
-		unknownIndexes, isRefused = unknownIndexes[:last], false
-	}
+	usesTunnels := len(c.findUnknownAddresses(ctx, []int{index}, slices.Concat(known.Members, known.Former))) > 0
+	nonMemberIndexes := c.findUnknownAddresses(ctx, bound.silentIndexes, known.Members)
+	unknownIndexes := c.findUnknownAddresses(ctx, nonMemberIndexes, known.Former)
 	if isRefused {
-		// A slow or joining node gets the whole probeTimeout.
-		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		unknownIndexes = syncutil.FilterConcurrently(unknownIndexes, func(index int) bool {
-			for c.probeNode(probeContext, index).err != nil {
-				if syncutil.Sleep(probeContext, retryDelay) != nil {
-					return true
-				}
-			}
-			return false
-		})
+		silentIndexes, err := c.probeSilentAddresses(ctx, nonMemberIndexes, func(index int) bool { return !usesTunnels && slices.Contains(unknownIndexes, index) })
+		if err != nil {
+			return err
+		}
+		unknownIndexes = slices.DeleteFunc(unknownIndexes, func(index int) bool { return !slices.Contains(silentIndexes, index) })
 	}
 	var unknown []string
 	for _, index := range unknownIndexes {
@@ -69,35 +73,58 @@ func (c *Client) checkSilentAddresses(ctx context.Context, index int, method str
 		return ctx.Err()
 	case len(unknown) == 0:
 		c.cluster.Store(&boundCluster{id: bound.id})
-	case isRefused:
+	case isRefused && !usesTunnels:
 		return Errorf(ErrWrongCluster, "cluster %s answers at %s, but has no node at %s, so it may not be the intended one; %s%s",
 			bound.id, c.baseURLs[index], strings.Join(unknown, ", "), UnknownAddressAdvice, bound.id)
 	case !c.hasWarned.Swap(true):
 		slog.Warn("the cluster that answers has no node at some admin addresses, so it may not be the intended one", "cluster", bound.id, "addresses", unknown)
 	}
+	if isRefused {
+		c.cluster.Store(&boundCluster{id: bound.id})
+	}
 	return nil
 }
 
-// findUnknownAddresses returns those of silentIndexes at which the cluster of the node at index has never had a node.
-func (c *Client) findUnknownAddresses(ctx context.Context, index int, silentIndexes []int) ([]int, error) {
-	body, err := c.sendWhileResponsive(ctx, listAddressesRoute.Method, index, listAddressesRoute.Path, nil)
-	if errors.Is(err, ErrNotFound) {
-		return nil, nil // Release 0.3.0 lacks the route, and must stay operable with dead nodes.
+// probeSilentAddresses returns the indexes that do not name the client's cluster within probeTimeout, and fails if one names
+// another cluster. It repeats a failed probe if isRequired, because that node may be starting or joining.
+func (c *Client) probeSilentAddresses(ctx context.Context, indexes []int, isRequired func(index int) bool) (silentIndexes []int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conflicts := make([]error, len(c.baseURLs))
+	silentIndexes = syncutil.FilterConcurrently(indexes, func(index int) bool {
+		for {
+			err := c.probeNode(ctx, index).err
+			if errors.Is(err, ErrWrongCluster) {
+				conflicts[index] = err
+			}
+			if err == nil || conflicts[index] != nil || !isRequired(index) || syncutil.Sleep(ctx, retryDelay) != nil {
+				return err != nil
+			}
+		}
+	})
+	if conflict := cmp.Or(conflicts...); conflict != nil {
+		return nil, Errorf(ErrWrongCluster, "the admin addresses belong to different clusters: %w; correct --admin, or select one with --cluster", conflict)
 	}
-	var known []string
+	return silentIndexes, nil
+}
+
+func (c *Client) listNodeAddresses(ctx context.Context, index int) (known NodeAddresses, err error) {
+	body, err := c.sendWhileResponsive(ctx, listAddressesRoute.Method, index, listAddressesRoute.Path, nil)
 	if err == nil {
 		err = json.Unmarshal(body, &known)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("list the admin addresses of the cluster: %w", err)
-	}
+	return known, err
+}
+
+// findUnknownAddresses returns those of silentIndexes whose address is not in known.
+func (c *Client) findUnknownAddresses(ctx context.Context, silentIndexes []int, known []string) []int {
 	getAddress := func(index int) string {
 		_, address, _ := strings.Cut(c.baseURLs[index], "://")
 		return address
 	}
 	unknownIndexes := slices.DeleteFunc(slices.Clone(silentIndexes), func(index int) bool { return slices.Contains(known, getAddress(index)) })
-	if len(unknownIndexes) == 0 {
-		return nil, nil
+	if len(unknownIndexes) == 0 || len(known) == 0 {
+		return unknownIndexes
 	}
 	// One side may have a name where the other has an IP address.
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -107,7 +134,7 @@ func (c *Client) findUnknownAddresses(ctx context.Context, index int, silentInde
 		return len(endpoints) == 0 || len(syncutil.FilterConcurrently(known, func(address string) bool {
 			return slices.ContainsFunc(resolveAddress(ctx, address), func(endpoint string) bool { return slices.Contains(endpoints, endpoint) })
 		})) == 0
-	}), nil
+	})
 }
 
 // resolveAddress returns the IP:PORT pairs of address, or none if its host does not resolve.

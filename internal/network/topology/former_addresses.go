@@ -12,24 +12,14 @@ const (
 	maxFormerAdminAddressCount = 256
 )
 
-// ListAdminAddresses returns the admin addresses of the members, and of the nodes that have left most recently.
-func (t *Topology) ListAdminAddresses() []string {
-	addresses := t.listFormerAdminAddresses()
-	for _, node := range t.Nodes {
-		if node.AdminAddress != "" {
-			addresses = append(addresses, node.AdminAddress)
-		}
-	}
-	return addresses
-}
-
-func (t *Topology) listFormerAdminAddresses() (addresses []string) {
+// ListFormerAdminAddresses returns the admin addresses of the nodes that have left most recently.
+func (t *Topology) ListFormerAdminAddresses() (addresses []string) {
 	_ = json.Unmarshal(t.Documents[formerAdminAddressesKey], &addresses) // It fails only for an absent document.
 	return addresses
 }
 
 func (e *Editor) recordFormerAdminAddress(address string) {
-	addresses := append(slices.DeleteFunc(e.listFormerAdminAddresses(), func(former string) bool { return former == address }), address)
+	addresses := append(slices.DeleteFunc(e.ListFormerAdminAddresses(), func(former string) bool { return former == address }), address)
 	document, _ := json.Marshal(addresses[max(0, len(addresses)-maxFormerAdminAddressCount):]) // It holds only strings.
 	e.SetDocument(formerAdminAddressesKey, document)
 }

@@ -85,13 +85,13 @@ func (s *Server) loadCoverage() {
 }
 
 // hasFormerNode reports whether this server has lost its data directory. Its former node may have led
-// any shard, also one whose replica has moved away since.
+// any shard, also one whose replica has moved away since, and may have left the cluster already.
 func (s *Server) hasFormerNode() bool {
 	current := s.Membership.GetTopology()
 	self := current.GetNode(s.Membership.GetID())
-	return self != nil && slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+	return self != nil && (slices.Contains(current.ListFormerAdminAddresses(), self.AdminAddress) || slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
 		return node != self && node.ClientAddress == self.ClientAddress
-	})
+	}))
 }
 
 // trackCoverage renews and stores the coverage until the server is closed.

@@ -40,9 +40,14 @@ func (n *Node) getClusterID() string {
 	return ""
 }
 
-func (n *Node) listAdminAddresses() []string {
+func (n *Node) listAdminAddresses() (addresses admin.NodeAddresses) {
 	if current := n.Member.GetTopology(); current != nil {
-		return current.ListAdminAddresses()
+		addresses.Former = current.ListFormerAdminAddresses()
+		for _, node := range current.Nodes {
+			if node.AdminAddress != "" {
+				addresses.Members = append(addresses.Members, node.AdminAddress)
+			}
+		}
 	}
-	return []string{}
+	return addresses
 }

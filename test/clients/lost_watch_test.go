@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -53,6 +55,26 @@ func TestRestoreKeepsWatches(t *testing.T) {
 		cluster.Must(incrementOnNewConnection(ctx, cluster, "never watched"))
 		cluster.Must(incrementInMulti(ctx, watchOnLeader(ctx, t, cluster, "open"), "{open}retry"))
 	}
+}
+
+func TestRestoreKeepsWatchesUnderACoordinatorWithASlowClock(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, devcluster.Options{ShardCount: 2}, "faults"), clustertest.NewContext(t)
+	cluster.SetFaultPlan(cluster.FindCoordinator(), fault.Plan{ClockOffset: -time.Hour})
+	cluster.Must(cluster.NewClient().Set(ctx, "open", 100, 0).Err())
+	watchOnLeader(ctx, t, cluster, "open")
+	cluster.MustRunAdmin("restore", cluster.MustCreateSnapshot().ID, "--replace")
+	clustertest.WaitUntil(t, func() error {
+		client := redis.NewClient(&redis.Options{Addr: cluster.FindLeader("open").ClientAddress, MaxRetries: -1})
+		defer func() { _ = client.Close() }()
+		err := incrementInMulti(ctx, client, "open")
+		if err == nil {
+			t.Fatal("the resend without its WATCH has succeeded, expected TRYAGAIN")
+		} else if redis.HasErrorPrefix(err, "TRYAGAIN Not applied: this user has an unfinished WATCH") {
+			return nil
+		}
+		return err
+	})
 }
 
 func TestFormerLeaderForwardsTheEndOfAWatch(t *testing.T) {

@@ -28,7 +28,9 @@ type Environment struct {
 	Peers        Peers
 	Repositories Repositories
 	Snapshots    Snapshots
-	Logger       *slog.Logger
+	// GroupClock is nil in a simulation.
+	GroupClock GroupClock
+	Logger     *slog.Logger
 }
 
 // Scheduler provides goroutines and time.
@@ -66,6 +68,12 @@ type Host interface {
 	Changes() <-chan struct{}
 	ConfirmTerm(group base.GroupID, term uint64) error
 	GetLastIndex(group base.GroupID) uint64
+}
+
+// GroupClock is the part of *multiraft.Host that reads the time on which the voters of a group agree.
+type GroupClock interface {
+	GetTimeMillis(group base.GroupID) (millis int64, isKnown bool)
+	GetMaxTimeLagMillis(group base.GroupID) int64
 }
 
 // Store is the part of *kv.Service that a Core uses.

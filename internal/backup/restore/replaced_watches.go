@@ -28,13 +28,15 @@ func (c *Coordinator) collectReplacedWatches(ctx context.Context, operation Oper
 	for _, shard := range found.listUnseenShards() {
 		found.watches.AddUnreadShard(base.GetSlotRange(shard, current.GetShardCount()))
 	}
-	return kv.AppendReplacedWatches(current.Documents[ReplacedWatchesKey], found.watches, c.GetWallTime())
+	earliest, latest := c.getTimeBounds()
+	return kv.AppendReplacedWatches(current.Documents[ReplacedWatchesKey], found.watches, earliest, latest)
 }
 
 // expireReplacedWatches deletes the document under ReplacedWatchesKey once it has no effect, unless ctx ends first.
 func (c *Coordinator) expireReplacedWatches(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, c, time.Minute) {
-		remaining, err := kv.AppendReplacedWatches(c.term.GetTopology().Documents[ReplacedWatchesKey], kv.ReplacedWatches{}, c.GetWallTime())
+		earliest, latest := c.getTimeBounds()
+		remaining, err := kv.AppendReplacedWatches(c.term.GetTopology().Documents[ReplacedWatchesKey], kv.ReplacedWatches{}, earliest, latest)
 		if err != nil {
 			return err
 		}

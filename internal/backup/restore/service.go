@@ -84,7 +84,7 @@ func NewService(config Config) *Service {
 	s := &Service{Config: config}
 	s.core = NewCore(Environment{
 		Scheduler: runtimeScheduler{startTime: time.Now()}, Member: s.Member, Host: s.Host, Store: s.Store, Snapshots: s.Snapshots,
-		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, Logger: s.Logger,
+		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, GroupClock: s.Host, Logger: s.Logger,
 	})
 	s.Transport.HandleStream(copyMethod, s.serveCopy)
 	s.Member.SetErasureGuard(s.keepReplacedGenerations)

@@ -176,19 +176,19 @@ func (w *ReplacedWatches) addDigests(reader storage.Reader, buckets execBuckets,
 	return cmp.Or(scanErr, err)
 }
 
-// AppendReplacedWatches returns document, a list of ReplacedWatches, with added and without those that have expired
-// at switchTime. The result is nil if the list is empty.
-func AppendReplacedWatches(document []byte, added ReplacedWatches, switchTime time.Time) ([]byte, error) {
+// AppendReplacedWatches returns document, a list of ReplacedWatches, with added and without those that have expired.
+// The current time is between earliest and latest. The result is nil if the list is empty.
+func AppendReplacedWatches(document []byte, added ReplacedWatches, earliest, latest time.Time) ([]byte, error) {
 	summaries, err := decodeReplacedWatches(document)
 	if err != nil {
 		return nil, err
 	}
-	summaries = slices.DeleteFunc(summaries, func(earlier ReplacedWatches) bool { return earlier.EndMillis <= switchTime.UnixMilli() })
+	summaries = slices.DeleteFunc(summaries, func(earlier ReplacedWatches) bool { return earlier.EndMillis <= earliest.UnixMilli() })
 	if len(added.Users) > 0 || added.UnreadSlots != nil {
 		for _, user := range added.Users {
 			user.Digests = slices.DeleteFunc(user.Digests, func(digest ReplacedDigest) bool { return hasSlot(user.UnlistedSlots, digest.Slot) })
 		}
-		added.EndMillis = switchTime.Add(watchRetention).UnixMilli()
+		added.EndMillis = latest.Add(watchRetention).UnixMilli()
 		summaries = append(summaries, added)
 	}
 	if len(summaries) == 0 {

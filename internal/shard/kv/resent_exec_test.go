@@ -394,8 +394,8 @@ func (h *testHost) replaceShard(edit func(*ReplacedWatches)) *testHost {
 		return err
 	})
 	edit(&summary)
-	first, firstErr := AppendReplacedWatches(nil, summary, time.Now())
-	document, secondErr := AppendReplacedWatches(first, ReplacedWatches{}, time.Now()) // A second restore keeps it.
+	first, firstErr := AppendReplacedWatches(nil, summary, time.Now(), time.Now())
+	document, secondErr := AppendReplacedWatches(first, ReplacedWatches{}, time.Now(), time.Now()) // A second restore keeps it.
 	if err := errors.Join(err, firstErr, secondErr); err != nil {
 		h.t.Fatal(err)
 	}

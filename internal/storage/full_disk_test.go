@@ -39,6 +39,27 @@ func TestOpenFreesSpaceOnAFullDisk(t *testing.T) {
 	}
 }
 
+func TestOpenFreesInodesOnAFullDisk(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem})
+	requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, 1), 0, 10, nil), engine.Close()))
+	countFiles := func() int {
+		names, _ := fileSystem.List(testDirectory)
+		return len(names)
+	}
+	// A server also creates files outside the engine's directory.
+	const outsideFileCount = 3
+	maxFileCount := countFiles() - outsideFileCount
+	engine = mustOpenEngine(t, testDirectory, Options{FileSystem: errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && countFiles() >= maxFileCount {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	requireRecordCount(t, mustOpenGroup(t, engine, 1), 10)
+}
+
 func TestInstallationAndDropOutlastAShortage(t *testing.T) {
 	for name, test := range map[string]struct {
 		kind     errorfs.OpKind

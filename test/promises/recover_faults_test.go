@@ -16,24 +16,26 @@ const contactDuration = 3 * time.Second
 
 // recoverDuringPowerLoss cuts the power of some or all survivors, which hold the only replicas of the re-formed shards.
 func (c *combinations) recoverDuringPowerLoss(*workload) {
-	c.runRecovery(func(survivors []*server) {
+	c.runRecovery(func(survivors []*server) []*server {
 		faultedCount := 1 + rand.N(len(survivors))
 		c.t.Logf("%s power loss of %d of %d survivors", formatTime(getTime()), faultedCount, len(survivors))
 		cutPower(survivors[:faultedCount]...)
+		return survivors[:faultedCount]
 	})
 }
 
 func (c *combinations) recoverDuringPartition(*workload) {
-	c.runRecovery(func(survivors []*server) {
+	c.runRecovery(func(survivors []*server) []*server {
 		faultedCount := 1 + rand.N(len(survivors)-1)
 		c.t.Logf("%s partition of %d of %d survivors", formatTime(getTime()), faultedCount, len(survivors))
 		partitionServers(survivors[:faultedCount], survivors[faultedCount:])
+		return nil
 	})
 }
 
 // retryRecovery is retryAdmin for the arguments of "shard recover". It follows the command's advice to accept the disk of
-// one of mayWait, once that server has waited for longer than a restart takes, and only for lostServers.
-func (c *cluster) retryRecovery(arguments []string, status clusterStatus, mayWait, lostServers []*server) (result commandResult) {
+// a server that listMayWait returns, once that server has waited for longer than a restart takes, and only for lostServers.
+func (c *cluster) retryRecovery(arguments []string, status clusterStatus, listMayWait func() []*server, lostServers []*server) (result commandResult) {
 	var lostIDs []string
 	for _, s := range lostServers {
 		lostIDs = append(lostIDs, fmt.Sprint(status.getNodeID(s.clientAddress)))
@@ -43,7 +45,7 @@ func (c *cluster) retryRecovery(arguments []string, status clusterStatus, mayWai
 		if result = c.runAdmin(arguments...); result.exitCode == 0 {
 			return nil
 		}
-		for _, s := range mayWait {
+		for _, s := range listMayWait() {
 			advice := regexp.MustCompile(fmt.Sprintf(`node %d waits for nodes \[((%s)\b ?)+\]`, status.getNodeID(s.clientAddress), strings.Join(lostIDs, "|")))
 			if getTime() > acceptanceTime && advice.MatchString(result.stderr) {
 				c.t.Logf("%s node accept-disk on %s: %s", formatTime(getTime()), s.volume, result.stderr)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,8 +48,8 @@ func (c *cluster) waitForPlacement() (status clusterStatus, shards []shard) {
 // recoverLostShards loses two or three servers for good under load, often while a survivor lags, and checks the report of "shard recover".
 func (c *combinations) recoverLostShards(*workload) { c.runRecovery(nil) }
 
-// runRecovery calls interrupt, unless it is nil, while "shard recover" runs and again as soon as it has ended.
-func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
+// runRecovery calls interrupt, unless it is nil, while "shard recover" runs and again as soon as it has ended. interrupt returns the servers that it has crashed.
+func (c *combinations) runRecovery(interrupt func(survivors []*server) []*server) {
 	during, servers := c.createWorkload(), c.shuffleServers()
 	status, shards := c.waitForPlacement()
 	replicas := shards[rand.N(len(shards))].Replicas
@@ -88,22 +89,23 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 		})
 	}
 	interruptDelay := rand.N(recoveryDuration)
+	var mayWait atomic.Pointer[[]*server]
+	mayWait.Store(new([]*server))
 	if interrupt != nil {
 		restart.Go(func() {
 			time.Sleep(interruptDelay)
-			interrupt(servers[len(lostServers):])
+			crashed := interrupt(servers[len(lostServers):])
+			// A survivor that crashes before it has heard the lagging one again has had its last contact only with lost servers.
+			if lagSignal != syscall.SIGCONT && interruptDelay < contactDuration {
+				mayWait.Store(new(slices.DeleteFunc(slices.Clone(crashed), func(s *server) bool { return s == survivor })))
+			}
 		})
 	}
 	arguments := []string{"shard", "recover", "--yes"}
 	for _, lost := range lostServers {
 		arguments = append(arguments, "--stopped-nodes", fmt.Sprint(status.getNodeID(lost.clientAddress)))
 	}
-	// A survivor that crashes before it has heard the lagging one again has had its last contact only with lost servers.
-	var mayWait []*server
-	if interrupt != nil && lagSignal != syscall.SIGCONT && interruptDelay < contactDuration {
-		mayWait = servers[len(lostServers)+1:]
-	}
-	result := c.retryRecovery(arguments, status, mayWait, lostServers)
+	result := c.retryRecovery(arguments, status, func() []*server { return *mayWait.Load() }, lostServers)
 	restart.Wait()
 	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && (hasRestart || interrupt != nil) {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.

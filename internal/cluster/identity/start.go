@@ -113,6 +113,9 @@ type start struct {
 	hasAccepted            map[base.NodeID]bool
 	isAcceptedByRepository bool
 
+	// hasReadFailed is set if the repository has failed in an earlier round, and has given no record since.
+	hasReadFailed bool
+
 	// These fields last for one round.
 	hasSentClaim  bool
 	repositoryErr error
@@ -127,6 +130,7 @@ func newStart(found disk) *start {
 }
 
 func (s *start) beginRound(current circumstances) {
+	s.hasReadFailed = s.hasReadFailed || s.repositoryErr != nil
 	s.circumstances, s.hasSentClaim, s.repositoryErr = current, false, nil
 }
 
@@ -191,6 +195,7 @@ func (s *start) checkClaim(seen witness.Claim) error {
 }
 
 func (s *start) handleRecord(node base.NodeID, record witness.Record) {
+	s.hasReadFailed = false
 	s.isRecordRead[node] = true
 	sequence := record.SeenSequences[s.self]
 	if node == s.self {
@@ -283,6 +288,8 @@ func (s *start) listDueRecords() []base.NodeID {
 		return nil
 	case areAllPeersIntact && !s.isMoved:
 		return nil
+	case s.hasReadFailed && s.elapsed >= jointStartTimeout && !s.isMoved && !s.isBehind && s.findMissingWitnesses().reason == "":
+		return nil // The wait for the repository has ended, and a read that hangs would prolong it.
 	case len(s.selectByAnswer(s.peers, answerNone)) == len(s.peers):
 		return s.listUnreadRecords(nil)
 	}

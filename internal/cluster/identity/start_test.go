@@ -451,6 +451,18 @@ func TestObjectionWaitsForItsWitnessToReadTheRecords(t *testing.T) {
 	}
 }
 
+func TestJointStartReadsNoRecordsAfterItsTimeout(t *testing.T) {
+	w := newScriptedWitnesses(t)
+	w.setAnswer(answerUnchecked, 2, 3)
+	w.isRepositoryDown = true
+	p := w.startProcess(newCrashedDisk())
+	p.expectRound(wait{reasonUnreadRecords, nodeIDs{2, 3}})
+	p.next.elapsed = jointStartTimeout
+	if p.expectRound(admit{}); p.repositoryErr != nil {
+		t.Errorf("the round after jointStartTimeout has the error %v, expected no read", p.repositoryErr)
+	}
+}
+
 func TestForkIsNotBehindTheRecordsOfADiscardedFork(t *testing.T) {
 	w, found := newScriptedWitnesses(t), newCrashedDisk()
 	found.claim, found.isNewFork, found.isCopy, found.wallMillis = witness.Claim{}, true, true, 2000

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,12 @@ import (
 // CheckServing returns why this node must not answer clients, or nil.
 func (m *Member) CheckServing() error {
 	return m.lease.CheckLease()
+}
+
+// ProbeNode reports whether the process of node answers, directly or through another node.
+func (m *Member) ProbeNode(ctx context.Context, node base.NodeID) bool {
+	isDirect, isIndirect := m.prober.ProbeNode(ctx, node, system.CallTimeout, system.CallTimeout)
+	return isDirect || isIndirect
 }
 
 // CheckReady returns nil if every replica of this node has found its leader and can take writes, so that

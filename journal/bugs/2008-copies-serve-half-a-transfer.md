@@ -16,9 +16,30 @@ A shard whose replicas have all restarted now refuses clients until a checksum r
 since the transaction. A shard that serves without a round logs the time, as the watermark of a coordinator that does not exist, so that a further restart does not hide that.
 It needs cluster version 5. [Bug 2290](2290-start-comparison-stops-large-clusters.md) has the costs, and the attempt that came first.
 
-**What stays open.** A round needs a coordinator and a leader for every shard. If none starts within 5 s of a shard's election, or none ends within 15 s, the shard serves, and clients
-can read half a transaction until the first checksum. Without that timeout, one shard without a majority would stop all others after a power loss.
+**The timeouts.** At first a shard served if no round had started 5 s after its election, or ended after 15 s. That guess also fired with every node running: in plain restarts of 400 processes,
+behind a dead link to the coordinator, and during a restore, which ran no round. Now it serves without a round only if none can be expected (`recovery/start_wait.go`):
+
+| What the node finds | It serves after |
+|---|---|
+| A shard without a leader, or the system group, lacks a majority of nodes that answer a probe, directly or through another node | 5 s of that, in which no other shard has gained a leader |
+| The nodes answer and a group still has no leader, as when they wait for an operator | 30 s in which no shard has gained a leader |
+| Every shard has a leader, and the rounds fail both with and without a barrier | 60 s |
+
+The coordinator counts the shards without a leader once for all waiting nodes, and probes only nodes that are marked as down. That mark alone is no evidence, because a node keeps it from its start
+until its disk is admitted. The polls and the sums go around a dead link, and `shard move` refuses a waiting shard.
+
+**Cost.** With a shard down, the others serve after 6.2 s instead of 5.2 s, in three runs. The other two rows took 5 and 15 s before. 62 nodes with 1,860 shards on 5 cores served 7 s after
+a kill of all in two runs, against 7 and 8 s before, and none without a round.
+
+**What stays open.** Let T write shards A and B, and let A have applied it. In one history B has T too, and is down after a power loss. In another, B is a copy from before T, and is down.
+All running nodes have the same state and get the same messages in both. The first is an ordinary outage, in which A must serve, so A serves in the second too. A node that is about to start
+cannot be told from one that never will, so any finite wait has this remainder. The second and third rows are the same case for a group that answers and does not work.
+
+That argument covers only transactions with a part on the missing shard. One between two running shards is decidable from their evidence, but not from the total, because the terms of the missing shard
+are in every sum. That comparison was [bug 2290](2290-start-comparison-stops-large-clusters.md). Likewise, nothing but the coordinator adds up the sums. So while a shard or the system group is down,
+clients can read half of any transaction, and a resent one can be applied twice, until the first round.
 
 **Tests.** `TestStartFromCopiesReportsATransactionThatItCannotComplete`, `TestVolumeSnapshotsWithoutALaterRecordGetOneRedo`, `TestCopiedShardsRefuseClientsAfterANewLoss`,
-`TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestLateRedoKeepsAWriteFromBeforeTheLastRestart`, `TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed`,
+`TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestVolumeSnapshotsServeNoHalfTransactionWhileRoundsFail`, `TestRestartedShardGetsItsVerdictAcrossADeadLink`,
+`TestStartWaitEndsOnlyWhenNoRoundCanBeExpected`, `TestLateRedoKeepsAWriteFromBeforeTheLastRestart`, `TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed`,
 and the expected failure `TestLimitVolumeSnapshotsServeHalfATransactionWhileAShardIsDown`.

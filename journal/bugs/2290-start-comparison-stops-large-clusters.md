@@ -21,10 +21,8 @@ calls grows with the number of nodes. `status` counts a waiting shard as unavail
 
 **Result.** With 48 nodes on 4 cores of a busy machine, writes succeeded after 7 s and 4 s in two runs, and after 6 s in one run from before the comparison.
 
-**Cost.** If no round is possible, such a shard serves 5 s after its election, and 15 s after it if a round runs and does not end. A shard with one replica waits for a round at each restart.
-While a shard is down, bug 2008 is open again, with both gaps above. A move that an operator starts during the wait can also serve early.
-With round trips above the limit of the hold timeout, the round repeats its barrier for 10 s before it works without one. An independent model that tested restarts measured a restart of
-three nodes at 11.8 s with round trips of 40 ms, against 1.6 s before, and 13.3 s with 80 ms. With 24 ms, or with 40 ms and `--hold-timeout 90ms`, it took under 3 s. Each is three runs.
+**Cost.** A shard with one replica waits for a round at each restart. While a shard is down, bug 2008 is open again, with both gaps above. Its file says when a shard stops waiting.
+[Bug 2400](2400-restart-waits-for-a-failing-barrier.md) was a further cost on slow links.
 
 **Rejected.** The comparison as a fallback while a shard is down: one lost shard would bring back the figures above, when the cluster is least able to bear them. A checksum of the
 shards that are up: the terms of a missing shard are only in the evidence. Waiting without a timeout: one lost shard would stop all others.
@@ -32,7 +30,7 @@ shards that are up: the terms of a missing shard are only in the evidence. Waiti
 **Tests.** `TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestVerdictNeedsARoundOfThisGenerationAfterTheStart` and `TestShardThatAwaitsItsStartCheckIsUncheckedAndUnavailable`.
 No test restarts a large cluster.
 
-An independent model saw a restart of all nodes without a repository take 26.5 s, against 21.7 s with 0.3.0, in one run each.
+An independent model saw a restart of all nodes without a repository take 26.5 s, against 21.7 s with 0.3.0, in one run each: see [bug 2401](2401-restart-without-repository.md).
 
 **On 400 processes** with 12,000 shards and 32 cores, writes succeeded 12 s after the restart in two runs, against 10 and 13 s before the comparison, and not within 175 s with it.
-In both runs, nodes logged that shards served before the checksum, because no round had started within 5 s. So at that size the wait does not close bug 2008.
+In both runs, nodes logged that shards served before the checksum, because no round had started within 5 s. So at that size the fixed timeout did not close bug 2008, and a rule has replaced it.

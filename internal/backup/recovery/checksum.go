@@ -26,6 +26,8 @@ import (
 const (
 	// checksumTimeout bounds one round, which needs a leader for every shard.
 	checksumTimeout = 10 * time.Second
+	// awaitedBarrierTimeout is how long a round that shards await relies on its barrier alone.
+	awaitedBarrierTimeout = time.Second
 	// A round is a barrier, and one that fails holds writes and marks nodes as slow. The delay after it doubles up to maxRoundDelay.
 	maxRoundDelay = 30 * time.Second
 	// maxRoundFailureCount ends a requested check. The next cut has the total too.
@@ -62,36 +64,66 @@ func (s *Service) observeCut(manifest repository.Manifest) {
 }
 
 func (s *Service) needsCheck(current *topology.Topology) bool {
-	isRequested := s.isCheckRequested.Load() && !current.IsReplacing // A redo would keep a restore from fencing the shards.
+	// A redo would keep a restore from fencing the shards, so only the verdict of a round is of use meanwhile.
+	isRequested := s.isCheckRequested.Load() && (!current.IsReplacing || s.isRoundAwaited.Load())
 	isUnfinished := current.MayHavePartialTransactions() || current.AwaitsChecksum() || current.Documents[pendingSharesKey] != nil
 	return hasChecksum(current) && (isRequested || isUnfinished)
 }
 
 // computeTotal returns the total of the current generation at an instant after the call.
 func (s *Service) computeTotal(ctx context.Context, generation base.Generation) (record.Checksum, error) {
-	roundContext, cancel := context.WithTimeout(ctx, checksumTimeout)
-	defer cancel()
-	round, err := s.Snapshots.ComputeChecksum(roundContext)
-	if err != nil && ctx.Err() == nil && s.Member.GetTopology().ClusterVersion.Supports(base.FeatureSettledTotal) {
-		total, settledErr := s.computeTotalWithoutBarrier(ctx, generation)
-		if settledErr == nil {
-			return total, nil
+	computeWithBarrier := func(ctx context.Context) (record.Checksum, error) {
+		ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+		defer cancel()
+		round, err := s.Snapshots.ComputeChecksum(ctx)
+		if err == nil && round.Generation != generation {
+			return 0, errSuperseded
 		}
-		err = fmt.Errorf("%w; without a barrier: %w", err, settledErr)
+		return round.Total, err
 	}
-	if err != nil {
-		return 0, err
+	if !s.Member.GetTopology().ClusterVersion.Supports(base.FeatureSettledTotal) {
+		return computeWithBarrier(ctx)
 	}
-	if round.Generation != generation {
-		return 0, errSuperseded
+	return computeWithFallback(ctx, s.isRoundAwaited.Load, computeWithBarrier, func(ctx context.Context) (record.Checksum, error) {
+		return s.computeTotalWithoutBarrier(ctx, generation)
+	})
+}
+
+// computeWithFallback returns the first total of the two functions. computeWithoutBarrier starts when computeWithBarrier
+// has failed, or has run for awaitedBarrierTimeout and isAwaited holds.
+func computeWithFallback(ctx context.Context, isAwaited func() bool, computeWithBarrier, computeWithoutBarrier func(context.Context) (record.Checksum, error)) (record.Checksum, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	barrierContext, endBarrier := context.WithCancel(ctx)
+	var fallbackTotal record.Checksum
+	fallbackErrs := make(chan error, 1)
+	go func() {
+		err := syncutil.Sleep(barrierContext, awaitedBarrierTimeout)
+		for err == nil && !isAwaited() {
+			err = syncutil.Sleep(barrierContext, pollInterval)
+		}
+		if err = ctx.Err(); err == nil {
+			fallbackTotal, err = computeWithoutBarrier(ctx)
+		}
+		if fallbackErrs <- err; err == nil {
+			endBarrier()
+		}
+	}()
+	total, err := computeWithBarrier(barrierContext)
+	if err == nil || errors.Is(err, errSuperseded) {
+		return total, err
 	}
-	return round.Total, nil
+	endBarrier()
+	if fallbackErr := <-fallbackErrs; fallbackErr != nil {
+		return 0, fmt.Errorf("%w; without a barrier: %w", err, fallbackErr)
+	}
+	return fallbackTotal, nil
 }
 
 // computeTotalWithBackoff is computeTotal for a caller that repeats it.
 func (s *Service) computeTotalWithBackoff(ctx context.Context, coordinator *cluster.Coordinator, generation base.Generation) (record.Checksum, error) {
 	previous := cmp.Or(s.roundFailure.Load(), &roundFailure{})
-	for time.Now().Before(previous.retryTime) || slices.Contains(slices.Collect(maps.Values(listLeaders(coordinator))), 0) {
+	for time.Now().Before(previous.retryTime) && !s.isRoundAwaited.Load() || slices.Contains(slices.Collect(maps.Values(listLeaders(coordinator))), 0) {
 		if err := syncutil.Sleep(ctx, pollInterval); err != nil {
 			return 0, err
 		}
@@ -102,6 +134,7 @@ func (s *Service) computeTotalWithBackoff(ctx context.Context, coordinator *clus
 	if err == nil {
 		s.lastRound.Store(&roundResult{startTime, generation, total})
 	}
+	s.isRoundAwaited.Store(false)
 	s.isRoundRunning.Store(false)
 	s.roundEnds.Notify()
 	if err == nil || errors.Is(err, errSuperseded) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
@@ -93,6 +94,9 @@ type Service struct {
 	lastRound      atomic.Pointer[roundResult]
 	isRoundRunning atomic.Bool
 	roundEnds      syncutil.Notifier
+	// isRoundAwaited means that a shard has refused clients for lack of a round since the last one ended.
+	isRoundAwaited atomic.Bool
+	leaderSurveys  singleflight.Group
 	// unsignedRecipients is set by checkUnsignedRecipients, until the settings are adopted.
 	unsignedRecipients atomic.Pointer[unsignedRecipients]
 	// needsRedoDelay is set by delayRedo.

@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -20,6 +21,16 @@ import (
 // finds the last attempt of each home that any shard knows. Later attempts started after any loss, and each shard subtracts
 // their terms, which its evidence lists. The remaining sums stop changing once no shard has a grant of an earlier attempt.
 // Two equal passes show the sums of one instant, and without such grants those need no correction.
+//
+// Shards that refuse clients start no attempts, so their stored sums soon add up to the total. One pass that gives the
+// expected total then suffices, because an attempt that some of its shards have committed and others have not would change it.
+
+const (
+	// maxIdlePassCount is the number of passes after which another total is taken for a loss, or for running transactions.
+	maxIdlePassCount = 5
+	// maxSumTryCount bounds the calls for one shard in one pass, between which its leader can change.
+	maxSumTryCount = 10
+)
 
 // sumMethod needs base.FeatureSettledTotal.
 var sumMethod = transport.Method[sumRequest, []shardSum]{Name: "recovery.read_sums"}
@@ -29,6 +40,8 @@ type sumRequest struct {
 	Groups []base.GroupID
 	// LastAttempts has the last included attempt of each home. It is nil in the first pass.
 	LastAttempts map[base.ShardID]record.Attempt
+	// NeedsStoredSum asks only for shardSum.Sum, as the header has it. That reads no evidence.
+	NeedsStoredSum bool `json:",omitempty"`
 }
 
 // shardSum describes one of sumRequest.Groups.
@@ -60,7 +73,11 @@ func (s *Service) handleSumRequest(_ context.Context, request sumRequest) ([]sha
 		}
 		evidenceEnd := (replica.GetAppliedIndex() + 1) << record.SequenceShift
 		err = s.readShard(group, func(records record.Scanner) (err error) {
-			sum, err = readShardSum(records, group.Shard(), s.getShardCount(), request.LastAttempts)
+			if request.NeedsStoredSum {
+				sum, err = readStoredSum(records, group.Shard(), s.getShardCount())
+			} else {
+				sum, err = readShardSum(records, group.Shard(), s.getShardCount(), request.LastAttempts)
+			}
 			return err
 		})
 		sum.EvidenceEnd = evidenceEnd
@@ -100,6 +117,27 @@ func readShardSum(records record.Scanner, shard base.ShardID, shardCount int, la
 	return sum, cmp.Or(err, votesErr, evidenceErr)
 }
 
+func readStoredSum(records record.Scanner, shard base.ShardID, shardCount int) (shardSum, error) {
+	startSlot, _ := base.GetSlotRange(shard, shardCount)
+	header, err := record.ReadHeader(records, startSlot)
+	return shardSum{Sum: header.TransactionSum}, err
+}
+
+// waitForIdleTotal reports whether one of maxIdlePassCount results of readSums, which are the stored sums, adds up to expected.
+func waitForIdleTotal(ctx context.Context, expected record.Checksum, readSums func() ([]shardSum, error)) bool {
+	for range maxIdlePassCount {
+		sums, err := readSums()
+		var total record.Checksum
+		for _, sum := range sums {
+			total += sum.Sum
+		}
+		if err != nil || total == expected || syncutil.Sleep(ctx, pollInterval) != nil {
+			return err == nil && total == expected
+		}
+	}
+	return false
+}
+
 func raiseLastAttempt(lastAttempts map[base.ShardID]record.Attempt, home base.ShardID, attempt record.Attempt) {
 	if attempt.Compare(lastAttempts[home]) > 0 {
 		lastAttempts[home] = attempt
@@ -137,23 +175,55 @@ func computeSettledTotal(ctx context.Context, readSums func(lastAttempts map[bas
 
 // computeTotalWithoutBarrier is computeSettledTotal for the shards of generation.
 func (s *Service) computeTotalWithoutBarrier(ctx context.Context, generation base.Generation) (record.Checksum, error) {
+	if s.isRoundAwaited.Load() {
+		ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+		defer cancel()
+		recorded, _ := getRecordedTotal(s.Member.GetTopology())
+		if waitForIdleTotal(ctx, recorded, func() ([]shardSum, error) { return s.readAllSums(ctx, generation, sumRequest{NeedsStoredSum: true}) }) {
+			return recorded, nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
-	coordinator := s.Member.GetCoordinator()
-	if coordinator == nil || coordinator.GetTopology().Generation != generation {
-		return 0, errSuperseded
-	}
-	leaders, groupsByNode := listLeaders(coordinator), make(map[base.NodeID][]base.GroupID)
-	for _, shard := range slices.Sorted(maps.Keys(leaders)) {
-		if leaders[shard] == 0 {
-			return 0, fmt.Errorf("shard %d has no leader", shard)
-		}
-		groupsByNode[leaders[shard]] = append(groupsByNode[leaders[shard]], base.NewGroupID(generation, shard))
-	}
 	return computeSettledTotal(ctx, func(lastAttempts map[base.ShardID]record.Attempt) ([]shardSum, error) {
-		sums, errs := syncutil.CallConcurrently(slices.Sorted(maps.Keys(groupsByNode)), func(node base.NodeID) ([]shardSum, error) {
-			return sumMethod.Call(ctx, s.Transport, node, sumRequest{groupsByNode[node], lastAttempts})
-		})
-		return slices.Concat(sums...), cmp.Or(errs...)
+		return s.readAllSums(ctx, generation, sumRequest{LastAttempts: lastAttempts})
 	})
+}
+
+// readAllSums sends request for all shards of generation, and returns their sums in the order of their ids.
+func (s *Service) readAllSums(ctx context.Context, generation base.Generation, request sumRequest) ([]shardSum, error) {
+	sums, isRead := make([]shardSum, s.getShardCount()), make(map[base.ShardID]bool)
+	for tryCount := 1; ctx.Err() == nil; tryCount++ {
+		coordinator := s.Member.GetCoordinator()
+		if coordinator == nil {
+			return nil, errSuperseded
+		}
+		leaders, groupsByNode := listLeaders(coordinator), make(map[base.NodeID][]base.GroupID)
+		if coordinator.GetTopology().Generation != generation || len(leaders) != len(sums) {
+			return nil, errSuperseded
+		}
+		for _, shard := range slices.Sorted(maps.Keys(leaders)) {
+			if !isRead[shard] {
+				groupsByNode[leaders[shard]] = append(groupsByNode[leaders[shard]], base.NewGroupID(generation, shard))
+			}
+		}
+		nodes := slices.Sorted(maps.Keys(groupsByNode))
+		responses, errs := syncutil.CallConcurrently(nodes, func(node base.NodeID) ([]shardSum, error) {
+			if node == 0 {
+				return nil, fmt.Errorf("shard %d has no leader", groupsByNode[node][0].Shard())
+			}
+			return system.CallAroundDeadLink(ctx, s.Member.Node, node, sumMethod, sumRequest{groupsByNode[node], request.LastAttempts, request.NeedsStoredSum})
+		})
+		for nodeIndex, node := range nodes {
+			if errs[nodeIndex] == nil {
+				for index, group := range groupsByNode[node] {
+					sums[group.Shard()-1], isRead[group.Shard()] = responses[nodeIndex][index], true
+				}
+			}
+		}
+		if err := cmp.Or(errs...); err == nil || tryCount == maxSumTryCount || syncutil.Sleep(ctx, pollInterval) != nil {
+			return sums, err
+		}
+	}
+	return nil, ctx.Err()
 }

@@ -18,14 +18,10 @@ import (
 )
 
 // Volume snapshots of different instants look like a power loss. So a shard whose replicas have all restarted refuses clients
-// until a checksum round shows no new loss. All nodes share that round, and none reads evidence for it. A round needs every
-// shard, so the wait has a timeout: one shard without a majority must not stop the others.
+// until a checksum round shows no new loss. All nodes share that round. It needs a coordinator and every shard, and one group
+// without a majority must not stop the others. So a shard serves without a round once it is known that none is possible.
 
 const (
-	// roundStartTimeout is how long a leader waits while no round runs, and roundEndTimeout how long it waits at most.
-	// Both count from the later of its election and its node's first lease. Neither applies once a round has shown a new loss.
-	roundStartTimeout = 5 * time.Second
-	roundEndTimeout   = checksumTimeout + roundStartTimeout
 	// openTimeCoordinator is no node. Its watermark is the Unix time in milliseconds at which the shard last began to serve without a round.
 	openTimeCoordinator base.NodeID = math.MaxUint32
 )
@@ -38,6 +34,8 @@ func (s *Service) RegisterStartCheck() {
 	system.HandleFromMember(s.Transport, openGroupsMethod, s.handleOpenGroupsRequest)
 	system.HandleFromMember(s.Transport, verdictMethod, s.handleVerdictRequest)
 	system.HandleFromMember(s.Transport, sumMethod, s.handleSumRequest)
+	system.ServeRelay(s.Transport, verdictMethod)
+	system.ServeRelay(s.Transport, sumMethod)
 	if current := s.Member.GetTopology(); s.IsRestarted && current.ClusterVersion.Supports(base.FeatureStartCheck) && current.GetShardCount() > 1 {
 		var groups []base.GroupID
 		for _, shard := range s.listLocalShards(current) {
@@ -64,12 +62,9 @@ type startCheck struct {
 	gate *startGate
 	// electionTimes has the time at which this node was first seen to lead each closed group.
 	electionTimes map[base.GroupID]time.Time
-	// leaseTime is when this node was first seen to have a lease, or zero.
-	leaseTime time.Time
 	// queryTime is when the peers were last asked about all closed groups.
 	queryTime time.Time
-	// lastVerdict stays verdictMismatch until a round matches.
-	lastVerdict verdict
+	wait      startWait
 	// leadsClosedGroup omits the groups that this step has asked the peers about for the first time as their leader.
 	leadsClosedGroup bool
 }
@@ -79,18 +74,23 @@ func (s *Service) RunStartCheck(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := startCheck{Service: s, gate: &s.CopyMarker.gate, electionTimes: make(map[base.GroupID]time.Time)}
-	startTime, responses, isPolling := time.Now(), make(chan verdictResponse, 1), false
+	startTime, responses, isPolling := time.Now(), make(chan verdictPoll, 1), false
+	var lastPoll verdictPoll
 	for ctx.Err() == nil && len(c.gate.listClosed()) > 0 {
 		hostChanged, topologyChanged, gateChanged := s.Host.Changes(), s.Member.Changes(), c.gate.changes.Changes()
 		c.runStep(ctx)
 		if !isPolling && (c.leadsClosedGroup || time.Since(startTime) >= time.Second) {
 			isPolling = true
-			go func(needsRound bool) { responses <- s.pollVerdict(ctx, startTime, needsRound) }(c.leadsClosedGroup)
+			go func(needsRound, checksVoters bool) {
+				responses <- s.pollVerdict(ctx, startTime, needsRound, checksVoters)
+			}(c.leadsClosedGroup, c.leadsClosedGroup && lastPoll.isUnanswered)
 		}
 		select {
-		case response := <-responses:
+		case lastPoll = <-responses:
 			isPolling = false
-			c.applyResponse(response)
+			if c.wait.addPoll(lastPoll); lastPoll.Verdict == verdictMatch {
+				c.endCheck(c.gate.listClosed())
+			}
 		case <-hostChanged:
 		case <-topologyChanged:
 		case <-gateChanged:
@@ -100,35 +100,16 @@ func (s *Service) RunStartCheck(ctx context.Context) {
 	}
 }
 
-func (c *startCheck) applyResponse(response verdictResponse) {
-	switch {
-	case response.Verdict == verdictMatch:
-		c.endCheck(c.gate.listClosed())
-	case c.lastVerdict != verdictMismatch:
-		c.lastVerdict = response.Verdict
-	}
-}
-
 func (s *Service) endCheck(groups []base.GroupID) {
 	if s.CopyMarker.gate.openGroups(groups) {
 		s.Member.NotifyWatchers() // The node's next report shows that.
 	}
 }
 
-// hasTimedOut reports whether a leader elected at electionTime may serve without a round. Before its first lease, a node
-// serves no client, and delays the report that a round needs.
-func (c *startCheck) hasTimedOut(electionTime time.Time) bool {
-	timeout := roundStartTimeout
-	if c.lastVerdict == verdictRunning {
-		timeout = roundEndTimeout
-	}
-	return c.lastVerdict != verdictMismatch && !c.leaseTime.IsZero() && min(time.Since(electionTime), time.Since(c.leaseTime)) >= timeout
-}
-
 func (c *startCheck) runStep(ctx context.Context) {
 	current := c.Member.GetTopology()
-	if c.leaseTime.IsZero() && c.Member.CheckServing() == nil {
-		c.leaseTime = time.Now()
+	if c.wait.leaseTime.IsZero() && c.Member.CheckServing() == nil {
+		c.wait.leaseTime = time.Now()
 	}
 	var ended, elected, expired []base.GroupID
 	c.leadsClosedGroup = false
@@ -144,7 +125,7 @@ func (c *startCheck) runStep(ctx context.Context) {
 		case !isServing || c.CopyMarker.IsSet():
 		case !wasElected:
 			c.electionTimes[group], elected = time.Now(), append(elected, group)
-		case c.hasTimedOut(electionTime):
+		case c.wait.isRoundImpossible(electionTime, time.Now()):
 			expired = append(expired, group)
 		default:
 			c.leadsClosedGroup = true
@@ -194,7 +175,8 @@ func (c *startCheck) openWithoutRound(groups []base.GroupID) {
 		return struct{}{}, err
 	})
 	if cmp.Or(errs...) == nil {
-		c.Logger.Warn("restarted shards serve before the transaction checksum, which needs a coordinator and a leader for every shard", "groups", groups)
+		c.Logger.Warn("restarted shards serve before the transaction checksum, which needs a coordinator and a leader for every shard",
+			"reason", c.wait.describeObstacle(), "groups", groups)
 	}
 }
 

@@ -28,29 +28,49 @@ func TestVerdictNeedsARoundOfThisGenerationAfterTheStart(t *testing.T) {
 	}
 }
 
-func TestStartCheckTimeoutCountsFromTheLaterOfElectionAndFirstLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		now := time.Now()
-		expired, longAgo := now.Add(-roundStartTimeout), now.Add(-time.Hour)
-		for name, test := range map[string]struct {
-			electionTime, leaseTime time.Time
-			lastVerdict             verdict
-			expected                bool
-		}{
-			"no lease":        {longAgo, time.Time{}, verdictUnknown, false},
-			"recent lease":    {longAgo, expired.Add(time.Millisecond), verdictUnknown, false},
-			"recent election": {expired.Add(time.Millisecond), longAgo, verdictUnknown, false},
-			"no round":        {expired, expired, verdictUnknown, true},
-			"running round":   {expired, expired, verdictRunning, false},
-			"endless round":   {longAgo, longAgo, verdictRunning, true},
-			"mismatch":        {longAgo, longAgo, verdictMismatch, false},
-		} {
-			c := startCheck{leaseTime: test.leaseTime, lastVerdict: test.lastVerdict}
-			if actual := c.hasTimedOut(test.electionTime); actual != test.expected {
-				t.Errorf("%s: hasTimedOut = %t, expected %t", name, actual, test.expected)
+// Each case has one poll a second, from the election at second 0 on.
+func TestStartWaitEndsOnlyWhenNoRoundCanBeExpected(t *testing.T) {
+	const never = -1
+	outage, running := verdictResponse{Verdict: verdictOutage, LeaderlessCount: 9}, verdictResponse{Verdict: verdictRunning}
+	for name, test := range map[string]struct {
+		leaseSecond int
+		// responses has the response from each second on.
+		responses      map[int]verdictResponse
+		expectedSecond int
+	}{
+		"shard down":          {0, map[int]verdictResponse{0: outage}, 5},
+		"system group down":   {0, map[int]verdictResponse{0: {Verdict: verdictOutage}}, 5},
+		"late lease":          {20, map[int]verdictResponse{0: outage}, 25},
+		"no lease":            {never, map[int]verdictResponse{0: outage}, never},
+		"nodes keep starting": {0, map[int]verdictResponse{0: outage, 4: {verdictOutage, 0, 8}, 8: {verdictOutage, 0, 7}}, 13},
+		"short outage":        {0, map[int]verdictResponse{0: running, 10: outage, 13: running}, 60},
+		"outage in a round":   {0, map[int]verdictResponse{0: running, 10: outage}, 14},
+		"slow elections":      {0, map[int]verdictResponse{0: {LeaderlessCount: 9}, 25: {LeaderlessCount: 8}, 50: running}, 110},
+		"stalled election":    {0, map[int]verdictResponse{0: {LeaderlessCount: 1}}, 30},
+		"flapping leader":     {0, map[int]verdictResponse{0: {LeaderlessCount: 1}, 10: {LeaderlessCount: 2}, 20: {LeaderlessCount: 1}}, 30},
+		"no coordinator":      {0, nil, 30},
+		"lost poll":           {0, map[int]verdictResponse{0: running, 40: {}, 41: running}, 60},
+		"mismatch":            {0, map[int]verdictResponse{0: {Verdict: verdictMismatch}, 1: outage}, never},
+	} {
+		var wait startWait
+		var response verdictResponse
+		electionTime, actualSecond := time.Unix(1e9, 0), never
+		for second := 0; second < 200 && actualSecond == never; second++ {
+			now := electionTime.Add(time.Duration(second) * time.Second)
+			if next, isChanged := test.responses[second]; isChanged {
+				response = next
+			}
+			if second == test.leaseSecond {
+				wait.leaseTime = now
+			}
+			if wait.addPoll(verdictPoll{verdictResponse: response, startTime: now}); wait.isRoundImpossible(electionTime, now) {
+				actualSecond = second
 			}
 		}
-	})
+		if actualSecond != test.expectedSecond {
+			t.Errorf("%s: the shard serves at second %d, expected %d", name, actualSecond, test.expectedSecond)
+		}
+	}
 }
 
 func TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed(t *testing.T) {

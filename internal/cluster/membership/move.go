@@ -18,6 +18,10 @@ func (c *Controller) MoveShard(ctx context.Context, request MoveRequest) (Progre
 				return false, err
 			}
 			observed := c.monitor.Observe(editor.Topology)
+			if observed.Leaderships[id].AwaitsStartCheck && !editor.GetShard(id).HasTarget(to) {
+				// A new replica would serve without that check.
+				return false, system.NewInvalidRequestError("shard %d awaits the transaction checksum after the restart of its replicas; move it once it serves", id)
+			}
 			space, isReported := observed.DiskSpace[to]
 			shardBytes := observed.ShardUsage[id].StoredBytes
 			lacksSpace := observed.Health[to].IsDiskFull || isReported && space.FreeBytes-space.ReserveBytes < shardBytes

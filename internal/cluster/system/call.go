@@ -89,11 +89,7 @@ func CallCoordinator[Request, Response any](ctx context.Context, n *Node, method
 	err = n.retryCoordinatorCall(ctx, spread, func(ctx context.Context, node base.NodeID) error {
 		ctx, cancel := context.WithTimeout(ctx, CallTimeout+4*spread)
 		defer cancel()
-		if relay := n.ChooseRelay(node); relay != 0 {
-			response, err = CallThrough(ctx, n.Transport, relay, node, method, request)
-			return err
-		}
-		response, err = method.Call(ctx, n.Transport, node, request)
+		response, err = CallAroundDeadLink(ctx, n, node, method, request)
 		return err
 	})
 	return response, err

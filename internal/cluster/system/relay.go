@@ -28,3 +28,11 @@ func ServeRelay[Request, Response any](peers *transport.Transport, method transp
 func CallThrough[Request, Response any](ctx context.Context, peers *transport.Transport, relay, callee base.NodeID, method transport.Method[Request, Response], request Request) (Response, error) {
 	return getRelayMethod(method).Call(ctx, peers, relay, relayedRequest[Request]{callee, request})
 }
+
+// CallAroundDeadLink calls method on callee, through a relay if the link to it is known to be dead.
+func CallAroundDeadLink[Request, Response any](ctx context.Context, n *Node, callee base.NodeID, method transport.Method[Request, Response], request Request) (Response, error) {
+	if relay := n.ChooseRelay(callee); relay != 0 {
+		return CallThrough(ctx, n.Transport, relay, callee, method, request)
+	}
+	return method.Call(ctx, n.Transport, callee, request)
+}

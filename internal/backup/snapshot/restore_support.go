@@ -103,7 +103,7 @@ func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, ma
 
 // followRequestProgress calls recordProgress until ctx ends. An upload that only repeats a failed one is no progress.
 func (s *Service) followRequestProgress(ctx context.Context, requestID string) {
-	var maxExportedBytes, maxMergedBytes int64
+	var furthest requestProgress
 	for syncutil.Sleep(ctx, time.Second) == nil {
 		c := s.coordinator.Load()
 		if c == nil {
@@ -115,14 +115,7 @@ func (s *Service) followRequestProgress(ctx context.Context, requestID string) {
 		if isUploading { // Only its node sees the bytes that move, and would have failed it without any.
 			recordProgress(ctx, -barrier.StallTimeout)
 		}
-		previousBytes := maxExportedBytes + maxMergedBytes
-		for _, attempt := range outcome.Attempts {
-			maxExportedBytes = max(maxExportedBytes, attempt.ProcessedBytes)
-		}
-		if outcome.CatchUp != nil {
-			maxMergedBytes = max(maxMergedBytes, outcome.CatchUp.ProcessedBytes)
-		}
-		if maxExportedBytes+maxMergedBytes > previousBytes {
+		if furthest.advance(outcome) {
 			recordProgress(ctx, 0)
 		}
 	}
@@ -135,6 +128,7 @@ func (s *Service) createInternalSnapshot(ctx context.Context, requestID string, 
 		}); err != nil {
 			return catalog.Outcome{}, err
 		}
+		recordProgress(ctx, 0) // The request is durable.
 		return c.waitForOutcome(ctx, requestID)
 	})
 }

@@ -85,9 +85,10 @@ func TestLaterCoordinatorIsFencedOnlyAfterItHasCalledOrAnotherAcceptance(t *test
 			writeLaterRecord(t, store, 1)
 			claimIncarnation(t, store, 1, 2)
 			pollAdmission(c, time.Second)
-			if claimIncarnation(t, store, 2, 2); hasCalled {
+			if hasCalled {
 				c.laterNodes.recordCall(c.diskTopology, 2)
-			} else {
+			}
+			if claimIncarnation(t, store, 2, 2); !hasCalled {
 				expectWait(t, pollAdmission(c, time.Minute), reasonLaterCoordinator)
 				expectAbandonment(t, store, later.Topology, false)
 				acceptDisk(t, c)

@@ -29,7 +29,8 @@ The coordinator counts the shards without a leader once for all waiting nodes, a
 until its disk is admitted. The polls and the sums go around a dead link, and `shard move` refuses a waiting shard.
 
 **Cost.** With a shard down, the others serve after 6.2 s instead of 5.2 s, in three runs. The other two rows took 5 and 15 s before. 62 nodes with 1,860 shards on 5 cores served 7 s after
-a kill of all in two runs, against 7 and 8 s before, and none without a round.
+a kill of all in two runs, against 7 and 8 s before, and none without a round. 150 nodes with 4,500 shards on those cores served after 26 and 30 s, against 23 and 30 s.
+Before, they logged 1,119 times that shards served without a round, and now never. 400 nodes were not measured again.
 
 **What stays open.** Let T write shards A and B, and let A have applied it. In one history B has T too, and is down after a power loss. In another, B is a copy from before T, and is down.
 All running nodes have the same state and get the same messages in both. The first is an ordinary outage, in which A must serve, so A serves in the second too. A node that is about to start

@@ -26,9 +26,30 @@ const participantQueryTimeout = 5 * time.Second
 type pendingAttempt struct {
 	loggedAttempt
 	set record.WriteSet
+	// participantList, unless nil, is the encoded record.ParticipantList from which expandParticipantList derives set.
+	participantList []byte
 }
 
-// listPendingAttempts reads records, a state of shard. uncheckedIDs has the intents without a write set, which are of an earlier release or a very wide transaction.
+// expandParticipantList sets a.set. If a participant has been re-formed since the attempt, any that ever was counts as that one.
+func (a *pendingAttempt) expandParticipantList(current *topology.Topology) error {
+	list, err := record.DecodeParticipantList(a.participantList)
+	if err != nil {
+		return err
+	}
+	var recoveryTermSum uint64
+	for _, shard := range list.Shards {
+		recoveryTermSum += current.GetShard(shard).RecoveryTerm
+	}
+	a.set = record.WriteSet{TimeMicros: list.TimeMicros, Parts: make([]record.WriteSetPart, len(list.Shards))}
+	for index, shard := range list.Shards {
+		if a.set.Parts[index].Shard = shard; recoveryTermSum == list.RecoveryTermSum {
+			a.set.Parts[index].RecoveryTerm = current.GetShard(shard).RecoveryTerm
+		}
+	}
+	return nil
+}
+
+// listPendingAttempts reads records, a state of shard. uncheckedIDs has the intents without a write set, which are from before base.FeatureParticipantLists.
 func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount int) (attempts []pendingAttempt, uncheckedIDs []TransactionID, err error) {
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	votes, err := kv.ReadVotes(records, startSlot)
@@ -41,13 +62,18 @@ func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount 
 	if err != nil || len(pending) == 0 {
 		return nil, nil, err
 	}
-	err = record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
+	err = record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) (err error) {
 		vote, isPending := pending[newAttemptID(evidence.ID, evidence.Attempt)]
-		if !isPending || evidence.Kind != record.EvidenceOfWriteSet {
+		attempt := pendingAttempt{loggedAttempt: loggedAttempt{Key: vote.Key, ID: vote.ID}}
+		switch {
+		case isPending && evidence.Kind == record.EvidenceOfWriteSet:
+			attempt.set, err = record.DecodeWriteSet(bytes.Clone(kv.OmitWrites(evidence.WriteSet, 0)))
+		case isPending && evidence.Kind == record.EvidenceOfParticipantList:
+			attempt.participantList = bytes.Clone(evidence.WriteSet)
+		default:
 			return nil
 		}
-		set, err := record.DecodeWriteSet(bytes.Clone(kv.OmitWrites(evidence.WriteSet, 0)))
-		attempts = append(attempts, pendingAttempt{loggedAttempt{Key: vote.Key, ID: vote.ID}, set})
+		attempts = append(attempts, attempt)
 		delete(pending, convertAttemptKey(vote.Key))
 		return err
 	})
@@ -58,7 +84,7 @@ func listPendingAttempts(records record.Scanner, shard base.ShardID, shardCount 
 }
 
 // findUngrantedAttempts returns those of attempts that a participant with a majority has no grant of, and has never applied.
-func (s *suspectSearch) findUngrantedAttempts(ctx context.Context, current *topology.Topology, attempts []pendingAttempt) map[attemptID]bool {
+func (s *suspectSearch) findUngrantedAttempts(ctx context.Context, current *topology.Topology, attempts []pendingAttempt) (map[attemptID]bool, error) {
 	attemptsByShard := make(map[base.ShardID][]pendingAttempt)
 	isAdded := make(map[attemptID]bool)
 	for _, attempt := range attempts {
@@ -66,6 +92,11 @@ func (s *suspectSearch) findUngrantedAttempts(ctx context.Context, current *topo
 			continue // A shard reports the state of a repeated attempt only once.
 		}
 		isAdded[convertAttemptKey(attempt.Key)] = true
+		if attempt.participantList != nil {
+			if err := attempt.expandParticipantList(current); err != nil {
+				return nil, err
+			}
+		}
 		for _, part := range attempt.set.Parts {
 			// A shard that was re-formed since may have lost its grant.
 			if current.GetShard(part.Shard).RecoveryTerm == part.RecoveryTerm && !current.IsRedoPending(current.GetGroupID(part.Shard)) {
@@ -80,7 +111,7 @@ func (s *suspectSearch) findUngrantedAttempts(ctx context.Context, current *topo
 	for _, id := range slices.Concat(results...) {
 		isUngranted[id] = true
 	}
-	return isUngranted
+	return isUngranted, nil
 }
 
 // listUngranted returns nothing for a shard without a leader.
@@ -132,6 +163,6 @@ func (s *Service) findAbortedIntents(ctx context.Context, states map[base.GroupI
 				"shard", group.Shard(), "ids", fmt.Sprintf("%q", uncheckedIDs))
 		}
 	}
-	isUngranted := s.search.findUngrantedAttempts(ctx, current, attempts)
-	return func(intent *record.Intent) bool { return isUngranted[newAttemptID(intent.ID, intent.Attempt)] }, ctx.Err()
+	isUngranted, err := s.search.findUngrantedAttempts(ctx, current, attempts)
+	return func(intent *record.Intent) bool { return isUngranted[newAttemptID(intent.ID, intent.Attempt)] }, cmp.Or(err, ctx.Err())
 }

@@ -1,14 +1,12 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -16,6 +14,16 @@ import (
 
 // Shard 1 is the lost home, shard 2 has the intent of the credit, and shard 3 has the debit.
 func TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted(t *testing.T) {
+	checkExportedIntents(t, func(set *record.WriteSet) []byte { return record.AppendWriteSet(nil, set) })
+}
+
+func TestSalvageCopyChecksAnIntentOfAWideTransaction(t *testing.T) {
+	checkExportedIntents(t, func(set *record.WriteSet) []byte {
+		return record.AppendParticipantList(nil, new(record.NewParticipantList(set)))
+	})
+}
+
+func checkExportedIntents(t *testing.T, encodeWriteSet func(*record.WriteSet) []byte) {
 	for name, test := range map[string]struct {
 		debitActions []kv.ActionKind
 		isDebitLost  bool
@@ -35,7 +43,7 @@ func TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted(t *testing.
 			}
 			editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {2}, {3}, {4}}})
 			editor.ClusterVersion = base.MaxClusterVersion
-			writeSet := record.AppendWriteSet(nil, &record.WriteSet{TimeMicros: c.nodes[1].GetWallTime().UnixMicro(), Parts: []record.WriteSetPart{{Shard: 2}, {Shard: 3}}})
+			writeSet := encodeWriteSet(&record.WriteSet{TimeMicros: c.nodes[1].GetWallTime().UnixMicro(), Parts: []record.WriteSetPart{{Shard: 2}, {Shard: 3}}})
 			executeAction := func(shard base.ShardID, kind kv.ActionKind) {
 				action := kv.Action{Kind: kind, Key: kv.NewAttemptKey(sent.id, record.Attempt{Term: 1, Sequence: 1}, 1), ID: sent.id}
 				if kind == kv.ActionPrepare {
@@ -53,7 +61,8 @@ func TestSalvageCopyRefusesOnlyAnIntentThatAParticipantHasNotGranted(t *testing.
 			c.mustSucceed(c.readShard(base.NewGroupID(1, 2), func(records record.Scanner) error {
 				attempts, _, err := listPendingAttempts(records, 2, len(c.nodes))
 				c.mustSucceed(err)
-				isUngranted := c.search.findUngrantedAttempts(t.Context(), editor.Topology, attempts)
+				isUngranted, err := c.search.findUngrantedAttempts(t.Context(), editor.Topology, attempts)
+				c.mustSucceed(err)
 				startSlot, _ := base.GetSlotRange(2, len(c.nodes))
 				return record.ScanVoteRecords(records, startSlot, func(kind record.Kind, data []byte) error {
 					data, err := record.RefuseIntents(kind, data, func(intent *record.Intent) bool { return isUngranted[newAttemptID(intent.ID, intent.Attempt)] })
@@ -95,22 +104,17 @@ func TestSalvageCopyFindsTheParticipantsOfEachIntentOfALargeTransaction(t *testi
 	})
 }
 
-// Only three shards of a transaction of over 64 keep its write set, and here none of those has been asked.
-func TestKnownIssueSalvageCopyCannotCheckAnIntentWithoutAWriteSet(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		c, sent := newRedoCluster(t, 0), parsePayment("{b}1 INCRBY {c} 5")
-		action := kv.Action{Kind: kv.ActionPrepare, Key: kv.NewAttemptKey(sent.id, record.Attempt{Term: 1, Sequence: 1}, 1), ID: sent.id}
-		action.Operations = kv.AppendTransactionOperation(nil, &sent.operations[0], 0)
-		_, err := c.executeCommand(base.NewGroupID(1, 2), kv.AppendAction(nil, &action))
-		c.mustSucceed(err)
-		c.mustSucceed(c.readShard(base.NewGroupID(1, 2), func(records record.Scanner) error {
-			attempts, _, err := listPendingAttempts(records, 2, len(c.nodes))
-			if len(attempts) == 0 {
-				violation = errors.New("no participant is asked about the intent")
-			}
-			return err
-		}))
-	})
-	testkit.ExpectFailure(t, violation, "no participant is asked")
+// A participant that was re-formed since the attempt may have lost its grant, so its RecoveryTerm must differ from the current one.
+func TestParticipantListShowsALaterReforming(t *testing.T) {
+	editor := topology.New("test", 1, "")
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1}, {2}}})
+	reformed := *editor.GetShard(2)
+	reformed.RecoveryTerm = 9
+	editor.SetShard(2, &reformed)
+	for recoveryTermSum, expectedTerm := range map[uint64]uint64{9: 9, 5: 0} {
+		attempt := pendingAttempt{participantList: record.AppendParticipantList(nil, &record.ParticipantList{RecoveryTermSum: recoveryTermSum, Shards: []base.ShardID{1, 2}})}
+		if err := attempt.expandParticipantList(editor.Topology); err != nil || attempt.set.Parts[0].RecoveryTerm != 0 || attempt.set.Parts[1].RecoveryTerm != expectedTerm {
+			t.Errorf("sum %d: parts = %+v with error %v, expected the terms 0 and %d", recoveryTermSum, attempt.set.Parts, err, expectedTerm)
+		}
+	}
 }

@@ -31,7 +31,11 @@ func DecodeWrites(encoded []byte) ([]Operation, error) {
 }
 
 // OmitWrites returns a copy of an encoded record.WriteSet without the writes of any shard but keptShard, which may be 0.
+// It returns a record.ParticipantList as it is.
 func OmitWrites(writeSet []byte, keptShard base.ShardID) []byte {
+	if record.IsParticipantList(writeSet) {
+		return writeSet
+	}
 	set, err := record.DecodeWriteSet(writeSet)
 	if err != nil {
 		return writeSet

@@ -24,6 +24,8 @@ const (
 	EvidenceOfSkippedWrites EvidenceKind = 6
 	// EvidenceOfUncertainExpiry means that the lost vote and its redo may be on different sides of the expiry of Key.
 	EvidenceOfUncertainExpiry EvidenceKind = 7
+	// EvidenceOfParticipantList is EvidenceOfWriteSet with a ParticipantList.
+	EvidenceOfParticipantList EvidenceKind = 8
 )
 
 // Evidence is what one shard knows about a recent transaction with other shards. It shows which
@@ -41,7 +43,7 @@ type Evidence struct {
 	IsPending bool
 	// Participants is set on the home.
 	Participants []Participant
-	// Coordinator and WriteSet, which is encoded, are set for EvidenceOfWriteSet.
+	// Coordinator and WriteSet, which is encoded, are set for EvidenceOfWriteSet and EvidenceOfParticipantList.
 	Coordinator base.NodeID
 	WriteSet    []byte
 	// Key is set for EvidenceOfUncertainExpiry.
@@ -79,9 +81,13 @@ func AppendHomeEvidence(buffer, id []byte, attempt Attempt, participants []Parti
 	return AppendParticipants(AppendAttempt(base.AppendBytes(append(buffer, byte(EvidenceOfHome)), id), attempt), participants)
 }
 
-// AppendWriteSetEvidence appends an entry with EvidenceOfWriteSet.
+// AppendWriteSetEvidence appends an entry with EvidenceOfWriteSet, or EvidenceOfParticipantList if writeSet is one.
 func AppendWriteSetEvidence(buffer, id []byte, attempt Attempt, coordinator base.NodeID, writeSet []byte) []byte {
-	return base.AppendBytes(binary.AppendUvarint(AppendRedoEvidence(buffer, EvidenceOfWriteSet, id, attempt), uint64(coordinator)), writeSet)
+	kind := EvidenceOfWriteSet
+	if IsParticipantList(writeSet) {
+		kind = EvidenceOfParticipantList
+	}
+	return base.AppendBytes(binary.AppendUvarint(AppendRedoEvidence(buffer, kind, id, attempt), uint64(coordinator)), writeSet)
 }
 
 // AppendExpiryEvidence appends an entry with EvidenceOfUncertainExpiry.
@@ -149,7 +155,7 @@ func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {
 		case EvidenceOfHome:
 			evidence.ID, evidence.Attempt, evidence.Sequence = decoder.ReadBytes(), ReadAttempt(&decoder), binary.BigEndian.Uint64(name)
 			evidence.Participants = ReadParticipants(&decoder, nil)
-		case EvidenceOfWriteSet:
+		case EvidenceOfWriteSet, EvidenceOfParticipantList:
 			evidence.ID, evidence.Attempt = decoder.ReadBytes(), ReadAttempt(&decoder)
 			evidence.Coordinator, evidence.WriteSet = base.NodeID(decoder.ReadUvarint()), decoder.ReadBytes()
 		case EvidenceOfUncertainExpiry:

@@ -142,7 +142,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 		c.handover.addFirstAction(job, &action)
 	} else {
 		job.phase, c.jobsByID[job.idHash] = phaseVoting, job
-		job.setWriteSet(c.encodeWriteSet(job))
+		job.setWriteSet(c.encodeWriteSet(job), c.getClusterVersion())
 		attemptCounters[job.schedule].Inc()
 	}
 	c.wakeSuccessors(job)

@@ -15,7 +15,7 @@ func TestOnlyAFewShardsOfAWideTransactionGetItsWrites(t *testing.T) {
 			job.parts = append(job.parts, part{group: base.NewGroupID(1, base.ShardID(index+1))})
 			set.Parts = append(set.Parts, record.WriteSetPart{Shard: base.ShardID(index + 1), Writes: make([]byte, test.partBytes)})
 		}
-		job.setWriteSet(record.AppendWriteSet(nil, &set))
+		job.setWriteSet(record.AppendWriteSet(nil, &set), base.MaxClusterVersion)
 		count := 0
 		for index := range job.parts {
 			if len(job.parts[index].writeSet) == len(job.writeSet) {

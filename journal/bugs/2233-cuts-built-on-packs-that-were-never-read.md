@@ -7,7 +7,7 @@
 **Cause.** A successful write counted as an intact object until the next scrub, a day later.
 
 **Fix.** Every upload ends with a read of its pieces by the node that wrote them: those of attempts, merges and restored shards. Damage or a failed read fails the upload, which is repeated.
-The export of fenced shards is exempt, because clients are refused during it, and the restore has its safety snapshot read in full anyway.
+The export of fenced shards was exempt at first, which caused [bug 2470](2470-failed-restore-leaves-unread-pack.md).
 
 **Cost.** The nodes download what they upload: about 75 TB a day at 30 TB, and one more GET for each node and recovery point. No cut completes while the repository stores packs but cannot return them.
 The pacer is charged a quarter of those bytes. The effect on write latency at full scale is not measured.

@@ -177,12 +177,7 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 		ctx = driver.WithResendProgressLimit(ctx, safetyProgressTimeout-barrier.StallTimeout)
 	}
 	results, err = export.WriteRanges(repository.RequireCluster(ctx, plan.Series), request)
-	var groups []base.GroupID
-	for _, result := range results {
-		groups = append(groups, base.NewGroupID(request.Generation, result.ID))
-	}
-	// Clients are refused while a safety snapshot waits for the uploads of fenced shards, and the restore has it read in full.
-	if isBehindFence := isAwaited && s.config.Store.AreFenced(groups); err == nil && !isBehindFence {
+	if err == nil { // Also behind a fence, because later cuts build on this upload if the restore fails.
 		if err = s.readBackPieces(ctx, request, results); err != nil {
 			results = nil
 		}

@@ -62,6 +62,9 @@ const (
 	// FeatureCutTimes is the scheduled time in manifests, and the last verification in statements.
 	FeatureCutTimes Feature = 4
 
+	// FeatureRollbackTimes is the time of the last rollback of a shard in manifests.
+	FeatureRollbackTimes Feature = 5
+
 	// FeatureIdentityReports is the call that asks a node for the public keys of its age identities.
 	FeatureIdentityReports Feature = 4
 

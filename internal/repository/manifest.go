@@ -52,6 +52,9 @@ type Manifest struct {
 	CutEndTime   time.Time `json:"cut_end_time"`
 	// ScheduledTime is when a cut of KindScheduled was due. It needs base.FeatureCutTimes.
 	ScheduledTime time.Time `json:"scheduled_time,omitzero"`
+	// RollbackTime is when the cluster last found that a shard may lack writes that its newest cut had. It needs
+	// base.FeatureRollbackTimes.
+	RollbackTime time.Time `json:"rollback_time,omitzero"`
 	// Recipients has the age public keys for which the cut is encrypted. It is empty in format 1.
 	Recipients []string `json:"recipients,omitempty"`
 	// Parent is the restored cut, while any shard inherits its base from it. It is a copy, so that it outlasts the

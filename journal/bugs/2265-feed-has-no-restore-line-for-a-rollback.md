@@ -9,3 +9,5 @@
 **Cost.** A series that release 0.3.0 began has no such record, so it always gets the line.
 
 **Tests.** `TestFeedReportsARollbackThatUndoesAListedCut`, `TestFeedFollowsARollbackAndAsksAfterALostSite`.
+
+The fix missed the rollbacks that keep the scope or the series: see [bug 2471](2471-feed-misses-short-and-partial-rollbacks.md).

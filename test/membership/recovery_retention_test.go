@@ -15,6 +15,16 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
+// expectOneRestoreLine checks that the feed after fromID undoes a write, and reports a restore before that.
+func expectOneRestoreLine(t *testing.T, c *clustertest.Cluster, fromID string) {
+	t.Helper()
+	const restoreLine = `{"type":"restore"}`
+	lines := string(c.MustRun("feed", "--repository", c.Repository, "--from", fromID))
+	if _, rest, _ := strings.Cut(lines, restoreLine); !strings.Contains(rest, `"key":`) || strings.Contains(rest, restoreLine) {
+		t.Errorf("feed = %s, expected one restore line before the undone keys", lines)
+	}
+}
+
 // The survivor lacks the write in the last snapshot, so its retention must not cover that series.
 func TestRecoveryThatIgnoresTheRepositoryKeepsTheLaterSnapshot(t *testing.T) {
 	t.Parallel()
@@ -58,6 +68,7 @@ func TestRecoveryThatIgnoresTheRepositoryKeepsTheLaterSnapshot(t *testing.T) {
 			if series, _, _ := strings.Cut(laterID, "-"); strings.HasPrefix(newID, series+"-") {
 				t.Errorf("the new snapshot is %s, expected one of another series", newID)
 			}
+			expectOneRestoreLine(t, c, laterID)
 			c.MustRunAdmin("snapshot", "prune")
 			c.MustVerifySnapshot(laterID)
 		})
@@ -115,6 +126,7 @@ func TestRecoveryOfDataShardsThatIgnoresTheRepositoryHoldsTheLaterCuts(t *testin
 		_, err := c.CreateSnapshot(t.Context())
 		return err
 	})
+	expectOneRestoreLine(t, c, laterID)
 	c.MustRunAdmin("snapshot", "prune")
 	if count := c.MustVerifySnapshot(laterID).KeyCount; count != 1 {
 		t.Errorf("key count of the later snapshot = %d, expected 1", count)

@@ -106,6 +106,8 @@ type Header struct {
 	MayLackPartialFlags bool `json:"may_lack_partial_flags,omitempty"`
 	// ForkTime is when the cluster last found that a copy of itself had continued its sequence.
 	ForkTime time.Time `json:"fork_time,omitzero"`
+	// RollbackTime is that of the next manifest.
+	RollbackTime time.Time `json:"rollback_time,omitzero"`
 	// LossCount is that of the Ownership under which Series started.
 	LossCount int `json:"loss_count,omitempty"`
 	// Head is the statement that was published last, and Decision the next one, once it is decided.

@@ -33,6 +33,7 @@ type testCluster struct {
 	exportError func(base.NodeID) error
 	holdTimes   []time.Duration
 
+	version           base.ClusterVersion
 	generation        base.Generation
 	isReplacing       bool
 	mayLackStatements bool
@@ -83,7 +84,7 @@ func (c *testCluster) replaceManagerWith(intercept func(Action) bool) {
 		NewUploadID: repository.FormatID, NewSeries: func() string { return "fork" },
 		GetCluster: func() Cluster {
 			nodes := []base.NodeID{1, 2, 3, 4, 5, 6}
-			return Cluster{Generation: c.generation, ShardCount: testNodeCount, Candidates: nodes, KnownLeaders: nodes, IsReplacing: c.isReplacing, Epochs: slices.Clone(c.epochs),
+			return Cluster{Version: c.version, Generation: c.generation, ShardCount: testNodeCount, Candidates: nodes, KnownLeaders: nodes, IsReplacing: c.isReplacing, Epochs: slices.Clone(c.epochs),
 				MayLackStatements: c.mayLackStatements, ListReplicas: func(base.ShardID) []base.NodeID { return nodes }}
 		},
 	}, c.stored, c.now)

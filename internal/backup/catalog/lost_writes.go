@@ -38,6 +38,9 @@ func (m *Manager) HoldCutsAfter(now Clock, shards []RecoveredShard) []Action {
 		if shard.Group.Generation() != c.Generation || index >= len(c.DecidedIndexes) {
 			continue
 		}
+		if c.mayLackNewestCut(shard, index) {
+			m.recordRollback()
+		}
 		isCutIndexUnknown := c.DecidedIndexes[index] == 0 && c.Window.IsOutdated // The chain was dropped after the cut.
 		if shard.Index < c.DecidedIndexes[index] || isCutIndexUnknown {
 			containedNumbers = append(containedNumbers, c.findCutNumber(shard.CutID))
@@ -53,6 +56,27 @@ func (m *Manager) HoldCutsAfter(now Clock, shards []RecoveredShard) []Action {
 		m.holdNewestCuts(slices.Min(containedNumbers))
 	}
 	return m.advance()
+}
+
+// mayLackNewestCut reports whether shard, which is at index, may lack writes of the last decided cut, also of a left series.
+func (c *Catalog) mayLackNewestCut(shard RecoveredShard, index int) bool {
+	newestID := c.Head.Cut.ID
+	if c.Decision != nil {
+		newestID = c.Decision.Cut.ID
+	}
+	if shard.CutID != "" && shard.CutID == newestID {
+		return false
+	}
+	cutIndex := c.getCutEnd(index).Index
+	return shard.Index < cutIndex || cutIndex == 0 && c.Window.IsOutdated
+}
+
+// recordRollback gives later cuts a new Manifest.RollbackTime, from which the feed knows that they may undo listed writes.
+func (s *termState) recordRollback() {
+	if s.config.GetCluster().Version.Supports(base.FeatureRollbackTimes) {
+		s.catalog.RollbackTime = s.now.Wall.UTC()
+		s.markChanged()
+	}
 }
 
 // findCutNumber returns 0 unless id belongs to the series.

@@ -14,6 +14,7 @@ func newRetainingCluster(t *testing.T) (*testCluster, string) {
 	c.updateSettings(func(settings *Settings) {
 		settings.RecoveryInterval, settings.Interval, settings.Retention.KeepLast = 0, 0, 1
 	})
+	c.version = base.ClusterVersion(base.FeatureRollbackTimes)
 	c.runFor(time.Minute)
 	return c, c.takeSnapshot()
 }
@@ -27,6 +28,15 @@ func (c *testCluster) expectRetention(id string, isKeptExpected bool) {
 	isHeld := slices.Contains(c.stored.Holds, Hold{id, LostWritesReason}) && len(c.listEvents("hold")) == 1
 	if state := c.manager.GetOutcome(c.now, "next").State; state != StateComplete || isKept != isKeptExpected || isHeld != isKeptExpected {
 		c.t.Errorf("state = %s, isKept = %v and holds = %v, expected COMPLETE and isKept = %v", state, isKept, c.stored.Holds, isKeptExpected)
+	}
+}
+
+// expectRollbackTime checks whether the newest cut has a Manifest.RollbackTime.
+func (c *testCluster) expectRollbackTime(isSetExpected bool) {
+	c.t.Helper()
+	cuts := c.listCuts()
+	if rollbackTime := cuts[len(cuts)-1].Manifest.RollbackTime; rollbackTime.IsZero() == isSetExpected {
+		c.t.Errorf("rollback time = %v, expected isSet = %v", rollbackTime, isSetExpected)
 	}
 }
 
@@ -54,6 +64,7 @@ func TestRetentionKeepsTheSnapshotThatARolledBackShardLacks(t *testing.T) {
 			c.replaceManager()
 			c.runFor(test.delay)
 			c.expectRetention(id, test.lostEntryCount > 0)
+			c.expectRollbackTime(test.lostEntryCount > 0)
 		})
 	}
 }
@@ -80,6 +91,7 @@ func TestRetentionKeepsTheSnapshotThatARecoveredShardLacks(t *testing.T) {
 			c.run(c.manager.HoldCutsAfter(c.now, []RecoveredShard{shard}), nil)
 			c.epochs[2] = 1 << 20
 			c.expectRetention(id, test.isKeptExpected)
+			c.expectRollbackTime(test.lostEntryCount > 0)
 		})
 	}
 }
@@ -96,4 +108,5 @@ func TestRetentionKeepsALaterSnapshotThatIsPublishedAfterTheRecovery(t *testing.
 	c.epochs[2] = 1 << 20
 	c.replaceManager()
 	c.expectRetention(id, true)
+	c.expectRollbackTime(true)
 }

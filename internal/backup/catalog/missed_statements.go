@@ -111,6 +111,9 @@ func (s *termState) adoptHead(head repository.Statement) {
 	if cut := head.Manifest; cut != nil {
 		_, number, _ := repository.ParseID(cut.ID)
 		c.Head.Cut, c.LastNumber = cut.GetLink(), max(c.LastNumber, number)
+		if cut.RollbackTime.After(c.RollbackTime) {
+			c.RollbackTime = cut.RollbackTime
+		}
 		if len(head.Runs) > 0 { // The next point then records the gap of the outage.
 			c.Window.LatestTime, c.Window.CoveredTime = cut.CutTime, cut.CutTime
 		}

@@ -61,7 +61,7 @@ func (p *publisher) restartSequence(reason string, lineage Lineage) {
 	if c.Head.Cut.ID != "" {
 		c.PreviousSeries = c.Series
 	}
-	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, LossCount: c.LossCount, Generation: c.Generation,
+	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, RollbackTime: c.RollbackTime, LossCount: c.LossCount, Generation: c.Generation,
 		PreviousSeries: c.PreviousSeries, Lineage: lineage, KeepsPartialFlags: true, KeepsPointFlags: true, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
 	c.Snapshots, c.Events = nil, events
 	p.statementState, p.statementError = statementState{lastTicket: p.lastTicket}, nil

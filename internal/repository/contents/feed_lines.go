@@ -14,7 +14,8 @@ import (
 // type "cut", and is written only if all others were.
 func WriteFeedLines(ctx context.Context, before, after *Snapshot, options ChangeOptions, output io.Writer) error {
 	writer := &lineWriter{output: output}
-	if options.FollowsRollback || before.Manifest.Generation != after.Manifest.Generation || !before.Manifest.IsOfCluster(after.Manifest.GetSeries()) {
+	followsRollback := options.FollowsRollback || !after.Manifest.RollbackTime.Equal(before.Manifest.RollbackTime)
+	if followsRollback || before.Manifest.Generation != after.Manifest.Generation || !before.Manifest.IsOfCluster(after.Manifest.GetSeries()) {
 		if err := writer.write([]byte(`{"type":"restore"}` + "\n")); err != nil {
 			return err
 		}

@@ -76,10 +76,11 @@ func (c *cutFinder) warnOnce(format string, arguments ...any) {
 }
 
 // continuesPosition reports whether the record of step.next shows that its writer had all that the feed has listed of the current series.
+// An unchanged scope does not, because a short rollback keeps that.
 func (c *cutFinder) continuesPosition(step transition) bool {
 	origin := step.origin
 	knowsPosition := c.position.GetSeries() != origin.Series || origin.LastCut != "" && !(repository.Manifest{ID: origin.LastCut}).Precedes(c.position)
-	return origin.Series == c.current.Series && (knowsPosition || repository.IsSameScope(step.next.Scope, origin.Scope))
+	return origin.Series == c.current.Series && knowsPosition
 }
 
 func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {

@@ -84,6 +84,13 @@ func (r testRepository) describeSeries(series string, scope int64) repository.Pr
 	return repository.Predecessor{Series: series, Repository: r.location, Scope: &scope}
 }
 
+// describeLastCut describes the series of cut, in scope 0, as a writer that knows of cut leaves it.
+func (r testRepository) describeLastCut(cut repository.Manifest) repository.Predecessor {
+	left := r.describeSeries(cut.GetSeries(), 0)
+	left.LastCut = cut.ID
+	return left
+}
+
 func (r testRepository) publishValue(builder *contentstest.Builder, value string) repository.Manifest {
 	time.Sleep(time.Second)
 	builder.Set("key", value, 0)
@@ -213,6 +220,16 @@ func TestFeedEntersASeriesWhoseFirstStatementsHaveExpired(t *testing.T) {
 		to := r.publishValue(next, "b")
 		next.PublishChange(repository.Change{Time: time.Now(), OldestNumber: to.SequenceNumber})
 		r.expectValues(Options{From: from, To: &to}, "b", nil)
+	})
+}
+
+func TestFeedReportsARollbackThatKeepsItsScope(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		first := r.startRecordedSeries(clusterID, 0)
+		from := r.publishValue(first, "a")
+		r.publishValue(first, "b")
+		r.publishValue(r.startRecordedSeries(secondID, 0, r.describeLastCut(from)), "c")
+		r.expectValues(Options{From: from}, "b!c", nil)
 	})
 }
 

@@ -18,8 +18,8 @@ func TestFeedFollowsItsOwnClusterWhateverTheClocksSay(t *testing.T) {
 	runWithRepository(t, func(r testRepository) {
 		from := r.publishValue(r.startSeries(clusterID), "a")
 		r.startCoordinator(0)
-		r.startRecordedSeries(secondID, 0, r.describeSeries(clusterID, 0))
-		third := r.startRecordedSeries(thirdID, 0, r.describeSeries(clusterID, 0), r.describeSeries(secondID, 0))
+		r.startRecordedSeries(secondID, 0, r.describeLastCut(from))
+		third := r.startRecordedSeries(thirdID, 0, r.describeLastCut(from), r.describeSeries(secondID, 0))
 		r.expectValues(Options{From: from}, "", nil)
 		third.CutTime = from.CutTime.Add(-time.Hour)
 		to := r.publishValue(third, "b")
@@ -130,8 +130,8 @@ func TestFeedNamesTheRepositoryOfAMissingSeries(t *testing.T) {
 	runWithRepository(t, func(r testRepository) {
 		standby := r.openOtherRepository()
 		from := r.publishValue(r.startRecordedSeries(clusterID, 0), "a")
-		standby.publishValue(standby.startRecordedSeries(secondID, 0, r.describeSeries(clusterID, 0)), "b")
-		third := r.startRecordedSeries(thirdID, 0, standby.describeSeries(secondID, 0))
+		second := standby.publishValue(standby.startRecordedSeries(secondID, 0, r.describeLastCut(from)), "b")
+		third := r.startRecordedSeries(thirdID, 0, standby.describeLastCut(second))
 		r.startCoordinator(0)
 		r.expectRefusal(Options{From: from, Follows: true}, "", standby.location, "--from-repository")
 		to := r.publishValue(third, "c")

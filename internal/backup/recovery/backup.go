@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -122,7 +123,7 @@ func (s *Service) readShardFromCut(ctx context.Context, group base.GroupID, sour
 	if err != nil {
 		return nil, err
 	}
-	err = removeFence(cut.OpenShardState(shard.ID))(ctx, loader.AddRecord)
+	err = markDigestsLost(removeFence(cut.OpenShardState(shard.ID)))(ctx, loader.AddRecord)
 	if err == nil {
 		err = loader.Finish(storage.Applied{Index: shard.AppliedIndex, Term: shard.Term})
 	}
@@ -147,6 +148,22 @@ func removeFence(state base.Source) base.Source {
 			}
 			header.IsFenced, header.FenceEpoch = false, 0
 			stored.Value = record.AppendHeader(nil, header)
+			return visit(stored)
+		})
+	}
+}
+
+// markDigestsLost returns state with kv.MarkDigestsLost applied, so that no resend repeats an EXEC that the cut contains.
+func markDigestsLost(state base.Source) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		return state(ctx, func(stored base.Record) error {
+			_, kind, _, err := record.ParseKey(stored.Key)
+			if err == nil && kind == record.KindWatch {
+				stored.Value, err = kv.MarkDigestsLost(stored.Value)
+			}
+			if err != nil {
+				return err
+			}
 			return visit(stored)
 		})
 	}

@@ -13,6 +13,12 @@ import (
 // execBucketsVersion is the first byte of the one record of record.KindWatch that holds execBuckets.
 const execBucketsVersion = 5
 
+const (
+	execBucketsIsLastOpen = 1 << iota
+	execBucketsHasLost
+	execBucketsFlagLimit
+)
+
 // execBucketDuration is how long a bucket receives digests. They outlast watchRetention by at most that.
 const execBucketDuration = 4 * time.Minute
 
@@ -51,19 +57,36 @@ type execBuckets struct {
 	firstNumber uint64
 	live        []execBucket
 	isLastOpen  bool
+	// lostCount is the number of the first live buckets that came from a cut, which has no digests. They are closed.
+	lostCount uint64
 }
 
 func (b *execBuckets) getEndNumber() uint64 { return b.firstNumber + uint64(len(b.live)) }
 
 func (b *execBuckets) encode() []byte {
-	data := base.AppendUvarints([]byte{execBucketsVersion, encodeFlag(b.isLastOpen)}, b.firstNumber, uint64(len(b.live)))
+	flags := encodeFlag(b.isLastOpen)*execBucketsIsLastOpen | encodeFlag(b.lostCount > 0)*execBucketsHasLost
+	data := base.AppendUvarints([]byte{execBucketsVersion, flags}, b.firstNumber, uint64(len(b.live)))
 	for _, bucket := range b.live {
 		data = binary.AppendUvarint(data, uint64(len(bucket.users)))
 		for _, user := range bucket.users {
 			data = base.AppendBytes(data, []byte(user))
 		}
 	}
+	if b.lostCount > 0 {
+		data = binary.AppendUvarint(data, b.lostCount)
+	}
 	return data
+}
+
+// MarkDigestsLost returns the value that a record of record.KindWatch from a cut must have in a shard. The users that had
+// digests may then have had any.
+func MarkDigestsLost(data []byte) ([]byte, error) {
+	if !isExecBucketsRecord(data) {
+		return data, nil
+	}
+	buckets, err := decodeExecBuckets(data)
+	buckets.lostCount, buckets.isLastOpen = uint64(len(buckets.live)), false
+	return buckets.encode(), err
 }
 
 func encodeFlag(isSet bool) byte {
@@ -78,7 +101,8 @@ func isExecBucketsRecord(data []byte) bool { return len(data) > 0 && data[0] == 
 func decodeExecBuckets(data []byte) (execBuckets, error) {
 	decoder := base.NewDecoder(data)
 	decoder.ReadVersion("EXEC buckets", execBucketsVersion)
-	decoded := execBuckets{isLastOpen: decoder.ReadFlags("EXEC bucket flag", 1) != 0, firstNumber: decoder.ReadUvarint()}
+	flags := decoder.ReadFlags("EXEC bucket flag", execBucketsFlagLimit-1)
+	decoded := execBuckets{isLastOpen: flags&execBucketsIsLastOpen != 0, firstNumber: decoder.ReadUvarint()}
 	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
 		bucket := execBucket{changeTime: time.Now()}
 		for userCount := decoder.ReadCount(); userCount > 0 && decoder.Err() == nil; userCount-- {
@@ -86,8 +110,11 @@ func decodeExecBuckets(data []byte) (execBuckets, error) {
 		}
 		decoded.live = append(decoded.live, bucket)
 	}
-	if decoded.isLastOpen && len(decoded.live) == 0 {
-		decoder.Fail("open EXEC bucket")
+	if flags&execBucketsHasLost != 0 {
+		decoded.lostCount = decoder.ReadUvarint()
+	}
+	if liveCount := uint64(len(decoded.live)); decoded.lostCount > liveCount || decoded.isLastOpen && decoded.lostCount == liveCount {
+		decoder.Fail("open or lost EXEC bucket")
 	}
 	return decoded, decoder.Err()
 }
@@ -136,10 +163,12 @@ func (t *execDigestTable) formatKey(bucket uint64, identity *execIdentity) []byt
 	return t.exec.keyBuffer
 }
 
-// findDigest merges the records of identity in all live buckets.
+// findDigest merges the records of identity in all live buckets. A lost one counts as an applied EXEC of another connection.
 func (t *execDigestTable) findDigest(identity *execIdentity) (merged record.ExecDigest) {
 	for index, bucket := range t.buckets.live {
-		if _, hasUser := slices.BinarySearch(bucket.users, identity.User); hasUser {
+		if _, hasUser := slices.BinarySearch(bucket.users, identity.User); hasUser && uint64(index) < t.buckets.lostCount {
+			merged.Merge(record.ExecDigest{IsWatched: true, IsApplied: true})
+		} else if hasUser {
 			merged.Merge(t.readDigest(t.buckets.firstNumber+uint64(index), identity))
 		}
 	}
@@ -175,7 +204,7 @@ func (t *execDigestTable) retireBucket(number uint64) {
 	if number != t.buckets.firstNumber || len(t.buckets.live) <= int(encodeFlag(t.buckets.isLastOpen)) {
 		return
 	}
-	t.updateBuckets(func(b *execBuckets) { b.firstNumber, b.live = number+1, b.live[1:] })
+	t.updateBuckets(func(b *execBuckets) { b.firstNumber, b.live, b.lostCount = number+1, b.live[1:], max(b.lostCount, 1)-1 })
 	t.exec.writer.DiscardRange(record.AppendExecBucketKey(nil, t.records.startSlot, 0), record.AppendExecBucketKey(nil, t.records.startSlot, number+1))
 }
 

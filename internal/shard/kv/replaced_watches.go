@@ -165,12 +165,14 @@ func (w *ReplacedWatches) addDigests(reader storage.Reader, buckets execBuckets,
 		recordCount++
 		return err == nil && recordCount < maxReplacedEntryCount
 	})
+	unlisted := buckets.live[:buckets.lostCount]
 	if recordCount >= maxReplacedEntryCount {
-		for _, bucket := range buckets.live {
-			for _, name := range bucket.users {
-				user := w.getOrAddUser(name)
-				user.UnlistedSlots = addSlots(user.UnlistedSlots, start, end)
-			}
+		unlisted = buckets.live
+	}
+	for _, bucket := range unlisted {
+		for _, name := range bucket.users {
+			user := w.getOrAddUser(name)
+			user.UnlistedSlots = addSlots(user.UnlistedSlots, start, end)
 		}
 	}
 	return cmp.Or(scanErr, err)

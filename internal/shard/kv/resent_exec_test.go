@@ -384,6 +384,43 @@ func TestDigestsAndEvidenceAreRetiredSeparately(t *testing.T) {
 	}
 }
 
+func TestDigestsThatACutLacksRefuseOnlyTheirUserUntilTheirBucketIsRetired(t *testing.T) {
+	p, identity := newReplicaPair(t), &execIdentity{User: "app", Digest: 1, ConnectionID: 1}
+	addDigest := func(identity *execIdentity) {
+		sequence := p.apply(encodeWatchCommand(p.timeMillis, p.term, [][]byte{[]byte(keyA)}, watchOrigin{1, identity.User})).Number
+		p.apply(WatchEnd{Sequence: sequence, FailedExec: identity}.encodeCommand())
+	}
+	addDigest(identity)
+	for key, data := range p.records {
+		if _, kind, _, _ := record.ParseKey([]byte(key)); kind == record.KindWatch {
+			marked, err := MarkDigestsLost(data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			p.records[key], p.followerRecords[key] = marked, marked
+		}
+	}
+	p.leader = p.openMachine(p.records)
+	addDigest(&execIdentity{User: "other", Digest: 1, ConnectionID: 1})
+	expectStatus := func(user string, expected Status) {
+		t.Helper()
+		p.leader.execDigests.exec.writer = p.records
+		check := resendCheck{identity: &execIdentity{User: user, Digest: 2, ConnectionID: 1}}
+		if status := p.leader.checkExecDigest(&command{resendCheck: check}); status != expected {
+			t.Errorf("status for user %s = %d, expected %d", user, status, expected)
+		}
+	}
+	expectStatus("app", statusRepeatedExec)
+	expectStatus("other", StatusDone)
+	var summary ReplacedWatches
+	if err := summary.addDigests(p.records, p.leader.execDigests.buckets, 0, 1); err != nil || summary.Users["app"].UnlistedSlots == nil || summary.Users["other"].UnlistedSlots != nil {
+		t.Errorf("summary for a restore = %+v, %v; expected unlisted slots for app alone", summary, err)
+	}
+	p.apply(encodeNumberCommand(commandRetireExecBucket, 0))
+	expectStatus("app", StatusDone)
+	expectStatus("other", StatusDone)
+}
+
 // replaceShard returns the host that a restore puts in the place of h.
 func (h *testHost) replaceShard(edit func(*ReplacedWatches)) *testHost {
 	h.mustExecute(EncodeFenceCommand(1))

@@ -81,6 +81,35 @@ func TestDeletionOfAnUnreadSafetySnapshotFreesTheKeptData(t *testing.T) {
 	}
 }
 
+// leaveSeries ends the series of the snapshot id with a statement by another writer.
+func (c testCluster) leaveSeries(id string) {
+	clustertest.WaitUntil(c.t, func() error {
+		_, err := c.RunOnRepository(c.t.Context(), "repository", "hold", id, "--force")
+		return err
+	})
+	c.MustRunAdmin("snapshot", "retention", "--keep-last", "100")
+	clustertest.WaitUntil(c.t, func() error {
+		status := clustertest.DecodeJSON[struct{ Snapshots snapshot.Status }](c.t, c.MustRunAdmin("status", "--json")).Snapshots
+		if strings.HasPrefix(id, status.Series+"-") {
+			return fmt.Errorf("series = %s, expected another", status.Series)
+		}
+		return nil
+	})
+}
+
+func TestDeletionOfAnUnreadSafetySnapshotOfALeftSeriesFreesTheKeptData(t *testing.T) {
+	cluster, emptyID, _ := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
+	cluster.setVerificationFault(true)
+	operation := cluster.mustRestore(emptyID, "--replace")
+	cluster.leaveSeries(emptyID)
+	_, err := cluster.RunOnRepository(t.Context(), "repository", "delete", operation.SafetySnapshotID, "--force")
+	cluster.Must(err)
+	cluster.setVerificationFault(false)
+	if salvage := cluster.waitForRelease(operation.ID).Salvage; salvage != (restore.Salvage{}) {
+		t.Errorf("salvage = %+v, expected none", salvage)
+	}
+}
+
 func TestSafetySnapshotOfALeftSeriesIsCopiedOnlyIfItIsDamaged(t *testing.T) {
 	t.Parallel()
 	for name, isDamaged := range map[string]bool{"intact": false, "damaged": true} {
@@ -88,19 +117,7 @@ func TestSafetySnapshotOfALeftSeriesIsCopiedOnlyIfItIsDamaged(t *testing.T) {
 			cluster, emptyID, basePath := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
 			cluster.setVerificationFault(true)
 			operation := cluster.mustRestore(emptyID, "--replace")
-			// A statement by another writer ends the series.
-			clustertest.WaitUntil(t, func() error {
-				_, err := cluster.RunOnRepository(t.Context(), "repository", "hold", emptyID, "--force")
-				return err
-			})
-			cluster.MustRunAdmin("snapshot", "retention", "--keep-last", "100")
-			clustertest.WaitUntil(t, func() error {
-				status := clustertest.DecodeJSON[struct{ Snapshots snapshot.Status }](t, cluster.MustRunAdmin("status", "--json")).Snapshots
-				if strings.HasPrefix(emptyID, status.Series+"-") {
-					return fmt.Errorf("series = %s, expected another", status.Series)
-				}
-				return nil
-			})
+			cluster.leaveSeries(emptyID)
 			if isDamaged {
 				flipBit(basePath)
 			}

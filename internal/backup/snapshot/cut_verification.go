@@ -284,7 +284,7 @@ func (c *coordinator) verifySalvage(ctx context.Context, location, id string) er
 func (c *coordinator) verifySnapshot(ctx context.Context, verified *verifiedPieces, id string) error {
 	stored := c.getCatalog()
 	if !strings.HasPrefix(id, stored.Series+"-") {
-		return c.verifySnapshotOfLeftSeries(ctx, stored.Repository, id)
+		return c.verifyUnlistedSnapshot(ctx, &stored.Header, id)
 	}
 	snapshot, isListed := stored.FindSnapshot(id)
 	if !isListed {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -89,6 +91,10 @@ func (f *revertFlags) connectAndRevert(command *cobra.Command) error {
 	}
 	client := batchclient.New(clientOptions, status.ShardCount, "revert")
 	defer func() { _ = client.Close() }()
+	var live snapshot.Status
+	if f.repository.sourceCluster == "" && (f.repository.location == "" || repository.IsSameLocation(f.repository.location, status.Repository)) {
+		_ = json.Unmarshal(status.Sections["snapshots"], &live) // A new coordinator omits the section. A later series then causes a refusal.
+	}
 	f.repository.location, f.repository.sourceCluster = cmp.Or(f.repository.location, status.Repository), cmp.Or(f.repository.sourceCluster, status.ClusterID)
 	for _, selector := range []string{f.from, f.to} {
 		if series, _, err := repository.ParseID(selector); err == nil && !strings.HasPrefix(series, f.repository.sourceCluster) {
@@ -100,14 +106,26 @@ func (f *revertFlags) connectAndRevert(command *cobra.Command) error {
 			Selection: contents.ScanOptions{Prefixes: f.selection.prefixes, Patterns: f.selection.patterns}, Overwrites: f.overwrites, KeysPerSecond: int(f.keysPerSecond),
 			ClusterVersion: status.ClusterVersion,
 		}
-		if options.From, err = f.repository.openSnapshot(command, source, f.from); err != nil {
+		if options.From, err = f.openCut(command, source, f.from, live.Series); err != nil {
 			return fmt.Errorf("--from: %w", err)
 		}
-		if options.To, err = f.repository.openSnapshot(command, source, f.to); err != nil {
+		if options.To, err = f.openCut(command, source, f.to, live.Series); err != nil {
 			return fmt.Errorf("--to: %w", err)
 		}
 		return f.runRevert(command, client, options)
 	})
+}
+
+// openCut resolves latest and @TIME in liveSeries, unless that is empty or has no candidate.
+func (f *revertFlags) openCut(command *cobra.Command, source *repository.Repository, selector, liveSeries string) (*contents.Snapshot, error) {
+	if liveSeries != "" && (selector == repository.Latest || strings.HasPrefix(selector, "@")) {
+		liveFlags := *f.repository
+		liveFlags.sourceCluster = liveSeries
+		if cut, err := liveFlags.openSnapshot(command, source, selector); !errors.Is(err, repository.ErrNoCandidate) {
+			return cut, err
+		}
+	}
+	return f.repository.openSnapshot(command, source, selector)
 }
 
 func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Client, options revert.Options) error {

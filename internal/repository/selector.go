@@ -61,25 +61,37 @@ func NewSelector(source *Repository) Selector { return Selector{source} }
 // unreadable they fail, because silently using an older one would lose data. For the same reason they
 // return ErrAmbiguous if sourceCluster has continued under another id, which has a newer candidate.
 func (s Selector) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
-	manifest, err := s.ResolveUserSelector(ctx, selector, sourceCluster)
-	if err != nil || manifest.ID == selector || getClusterID(manifest.ID) != sourceCluster {
-		return manifest, err
+	manifest, err := s.ResolveInSeries(ctx, selector, sourceCluster)
+	if err != nil {
+		return Manifest{}, err
+	}
+	// The advice of checkUserSelection would be wrong if a later series has the cut.
+	if err := s.checkNoNewerSeries(ctx, selector, sourceCluster, manifest); err != nil {
+		return Manifest{}, err
+	}
+	return s.checkUserSelection(ctx, selector, manifest)
+}
+
+// checkNoNewerSeries returns ErrAmbiguous if a successor of sourceCluster has a newer cut for selector than manifest.
+func (s Selector) checkNoNewerSeries(ctx context.Context, selector, sourceCluster string, manifest Manifest) error {
+	if manifest.ID == selector || getClusterID(manifest.ID) != sourceCluster {
+		return nil
 	}
 	clusterIDs, err := s.repository.ListSuccessors(ctx, sourceCluster)
 	if err != nil {
-		return Manifest{}, err
+		return err
 	}
 	for _, clusterID := range clusterIDs {
 		newer, err := s.ResolveInSeries(ctx, selector, clusterID)
 		if err == nil && newer.CutTime.After(manifest.CutTime) {
-			return Manifest{}, fmt.Errorf("resolve %s: %w: cluster %s has continued as %s, which has a newer cut at %s; give --source-cluster %[4]s, or the id %[6]s for the cut at %[7]s",
+			return fmt.Errorf("resolve %s: %w: cluster %s has continued as %s, which has a newer cut at %s; give --source-cluster %[4]s, or the id %[6]s for the cut at %[7]s",
 				selector, ErrAmbiguous, sourceCluster, clusterID, newer.CutTime.Format(time.RFC3339), manifest.ID, manifest.CutTime.Format(time.RFC3339))
 		}
 		if err != nil && !errors.Is(err, ErrNoCandidate) {
-			return Manifest{}, fmt.Errorf("cluster %s has continued as %s, which may have a newer cut than %s: %w", sourceCluster, clusterID, manifest.ID, err)
+			return fmt.Errorf("cluster %s has continued as %s, which may have a newer cut than %s: %w", sourceCluster, clusterID, manifest.ID, err)
 		}
 	}
-	return manifest, nil
+	return nil
 }
 
 // ResolveInSeries is Resolve for a caller that means one series, whatever its cluster has written since.

@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,15 @@ import (
 // ResolveUserSelector is ResolveInSeries with Resolve's refusal of a time that is nearer to the next cut.
 func (s Selector) ResolveUserSelector(ctx context.Context, selector, clusterID string) (Manifest, error) {
 	manifest, err := s.ResolveInSeries(ctx, selector, clusterID)
-	if err := cmp.Or(err, s.checkNotPartial(ctx, selector, manifest)); err != nil {
+	if err != nil {
+		return Manifest{}, err
+	}
+	return s.checkUserSelection(ctx, selector, manifest)
+}
+
+// checkUserSelection returns manifest, the result of ResolveInSeries, unless the user may mean another cut by selector.
+func (s Selector) checkUserSelection(ctx context.Context, selector string, manifest Manifest) (Manifest, error) {
+	if err := s.checkNotPartial(ctx, selector, manifest); err != nil {
 		return Manifest{}, err
 	}
 	text, isTime := strings.CutPrefix(selector, "@")
@@ -29,7 +36,7 @@ func (s Selector) ResolveUserSelector(ctx context.Context, selector, clusterID s
 		}
 	}
 	if !isTime || limit.Equal(maxTime) {
-		return manifest, err
+		return manifest, nil
 	}
 	next, err := s.findNextCutInGap(ctx, manifest, limit)
 	if err != nil {

@@ -277,6 +277,9 @@ func (c *Client) send(ctx context.Context, method, baseURL, target string, body 
 		statusErr.Message = "the admin port uses TLS; give --tls-ca"
 	} else if json.Unmarshal(body, statusErr) != nil || statusErr.Message == "" {
 		statusErr.Message = fmt.Sprintf("%s %s: %s", method, target, response.Status)
+		if response.StatusCode == http.StatusBadGateway || response.StatusCode == http.StatusGatewayTimeout {
+			return nil, nil, errors.New(statusErr.Message) // A reverse proxy has lost the node, which has not answered.
+		}
 	}
 	return nil, nil, statusErr
 }

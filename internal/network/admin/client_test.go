@@ -2,7 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"sync/atomic"
 	"testing"
 
@@ -32,5 +36,33 @@ func TestClientLeavesANodeAfterTheCallersTimeout(t *testing.T) {
 	}
 	if client.preferredIndex.Load() == silentIndex.Load() {
 		t.Errorf("the client still prefers address %d, expected the other one", silentIndex.Load())
+	}
+}
+
+func TestClientTreatsTheGatewayErrorOfAProxyAsALostConnection(t *testing.T) {
+	node := startCluster(t, auth.Security{}).nodes[0]
+	read := Route[echoRequest, int]{Method: http.MethodGet, Path: "/v1/read", Role: auth.RoleAny}
+	write := Route[echoRequest, int]{Method: http.MethodPost, Path: "/v1/write", Role: auth.RoleAny}
+	read.Handle(node.Server, func(context.Context, echoRequest) (int, error) { return 1, nil })
+	var failureStatus atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.address})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if (request.URL.Path == read.Path || request.URL.Path == write.Path) && failureStatus.Load() != 0 {
+			writer.WriteHeader(int(failureStatus.Swap(0)))
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	client := newTestClient(t, ClientOptions{}, server.Listener.Addr().String())
+	for _, status := range []int64{http.StatusBadGateway, http.StatusGatewayTimeout} {
+		failureStatus.Store(status)
+		if _, err := read.Call(t.Context(), client, echoRequest{}); err != nil {
+			t.Errorf("GET after status %d = %v, expected a successful retry", status, err)
+		}
+		failureStatus.Store(status)
+		if _, err := write.Call(t.Context(), client, echoRequest{}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("POST after status %d = %v, expected ErrOutcomeUnknown", status, err)
+		}
 	}
 }

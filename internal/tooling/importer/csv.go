@@ -35,6 +35,13 @@ func findDelimiter(start []byte) rune {
 	return ','
 }
 
+// hasCRLineEnds reports whether start begins with a CSV header that ends with a CR alone.
+func hasCRLineEnds(start []byte) bool {
+	line, _, _ := bytes.Cut(start, []byte("\n"))
+	header, _, hasCR := bytes.Cut(bytes.TrimSpace(line), []byte("\r"))
+	return hasCR && bytes.Contains(bytes.ToLower(header), []byte("key"))
+}
+
 // csvDecoder reads CSV with a header.
 type csvDecoder struct {
 	input  recordLimiter

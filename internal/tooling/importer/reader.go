@@ -97,6 +97,8 @@ func selectDecoder(input io.Reader, timeZone *time.Location) (decoder, error) {
 		return newLineDecoder(text, timeZone), nil
 	case start[0] == '[':
 		return newArrayDecoder(text, timeZone)
+	case hasCRLineEnds(start):
+		return nil, errors.New("the CSV header ends with a CR alone; save the file with LF or CRLF line ends")
 	}
 	return newCSVDecoder(text, findDelimiter(start), timeZone)
 }

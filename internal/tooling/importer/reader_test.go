@@ -45,6 +45,14 @@ func TestSpaceAfterACSVSeparatorIsNotImportedSilently(t *testing.T) {
 	}
 }
 
+func TestReaderNamesCRLineEnds(t *testing.T) {
+	for _, input := range []string{"key,value\racct:1,5\r", "value,key\r5,acct:1\r", "\"key\",\"value\"\r\"acct:1\",\"5\"\r"} {
+		if _, err := NewReader(strings.NewReader(input), nil).ReadRecord(); err == nil || !strings.Contains(err.Error(), "LF or CRLF line ends") {
+			t.Errorf("input %q: error = %v, expected one that names the line ends", input, err)
+		}
+	}
+}
+
 func TestImportNamesTheLineAndCauseOfBadRecord(t *testing.T) {
 	for line, expected := range map[string]string{
 		`{"key":"a","value":"","expires_at_ms":0}`:                   "-1 for no expiry",

@@ -150,7 +150,11 @@ func (m *Member) Join(ctx context.Context) error {
 func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *storage.Engine) error {
 	m.Host = host
 	m.Engine.Store(engine)
-	return m.guard.CheckDisk(ctx)
+	err := m.guard.CheckDisk(ctx)
+	if current := m.GetTopology(); err == nil && current != nil {
+		m.reconciler.SuspendUnlistedReplicas(current)
+	}
+	return err
 }
 
 // Start begins the background work, after the host has started.

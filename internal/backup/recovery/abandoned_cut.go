@@ -42,10 +42,8 @@ func isCutAbandoned(current *topology.Topology, logs map[base.NodeID][]reform.Re
 
 // restrictToShardsWithoutSurvivors returns backup without the shards that have an intact replica in logs.
 func restrictToShardsWithoutSurvivors(current *topology.Topology, logs map[base.NodeID][]reform.ReplicaLog, backup reform.Backup) reform.Backup {
-	logsByShard := groupLogsByShard(current, logs)
-	hasSurvivor := func(shard base.ShardID) bool {
-		return slices.ContainsFunc(logsByShard[shard], func(log reform.ReplicaLog) bool { return !log.IsDamaged })
-	}
+	shardsWithState := reform.FindShardsWithState(current, logs)
+	hasSurvivor := func(shard base.ShardID) bool { return shardsWithState[shard] }
 	backup.Positions = maps.Clone(backup.Positions)
 	maps.DeleteFunc(backup.Positions, func(shard base.ShardID, _ reform.LogPosition) bool { return hasSurvivor(shard) })
 	if findIntact := backup.FindIntact; findIntact != nil {

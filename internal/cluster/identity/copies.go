@@ -72,7 +72,7 @@ func (c *checker) askCopies(ctx context.Context, nodes []base.NodeID) []checkRes
 func (c *checker) requireEntries(abandonedNodes []base.NodeID) (holders []base.NodeID, err error) {
 	required := maps.Clone(c.claims.getClaims().RequiredEntries)
 	maps.DeleteFunc(required, func(node base.NodeID, _ []rollback.EntryID) bool { return slices.Contains(abandonedNodes, node) })
-	lacking := c.Host.RequireEntries(slices.Concat(slices.Collect(maps.Values(required))...))
+	lacking := c.Host.RequireEntries(required)
 	for node, entries := range required {
 		required[node] = slices.DeleteFunc(slices.Clone(entries), func(entry rollback.EntryID) bool { return !slices.Contains(lacking, entry.Group) })
 	}

@@ -118,8 +118,11 @@ func (g *Guard) CheckRefusal(callErr error) error {
 // markAsRemoved returns ErrRemoved. isHandedOver holds for the cluster's generation. A restore replaced
 // the groups of the others, possibly without a copy of their last writes.
 func (g *Guard) markAsRemoved(isHandedOver func(base.Generation) bool) error {
+	isAmongCopies := g.isCopy || g.hasAbandonedHistory() || hasAcceptance(g.Config.Directory)
 	hasLastCopy := slices.ContainsFunc(g.Host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
-		return replica.Group != base.SystemGroup && !isHandedOver(replica.Group.Generation())
+		// The disks that have taken over a replica may have been rolled back with this one, unless this process saw the move.
+		hasMissedMove := len(replica.Voters) > 0 && (replica.IsCatchingUp || !g.IsRegistered.Load()) && (isAmongCopies || len(replica.Voters) == 1)
+		return replica.Group != base.SystemGroup && (hasMissedMove || !isHandedOver(replica.Group.Generation()))
 	})
 	var markerErr error
 	if !hasLastCopy {

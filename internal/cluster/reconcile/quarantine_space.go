@@ -17,6 +17,9 @@ import (
 
 const quarantineSpaceInterval = 2 * time.Second
 
+// anyMajority as majorityRequest.Excluded also accepts a majority that lags or lacks disk space. Release 0.3.0 still needs a current one.
+const anyMajority base.NodeID = 0
+
 // majorityMethod reports whether the callee leads Group, and a majority of it is intact and current without the node Excluded.
 var majorityMethod = transport.Method[majorityRequest, bool]{Name: "cluster.check_majority"}
 
@@ -27,7 +30,8 @@ type majorityRequest struct {
 
 func (r *Reconciler) handleMajorityCheck(_ context.Context, request majorityRequest) (bool, error) {
 	status, _ := r.Host.GetStatus(request.Group)
-	return hasCurrentMajorityWithout(status, request.Excluded) && r.Host.ConfirmTerm(request.Group, status.Term) == nil, nil
+	hasMajority := request.Excluded == anyMajority && status.IsServing && !status.IsDamaged || hasCurrentMajorityWithout(status, request.Excluded)
+	return hasMajority && r.Host.ConfirmTerm(request.Group, status.Term) == nil, nil
 }
 
 func hasCurrentMajorityWithout(leader multiraft.ReplicaStatus, excluded base.NodeID) bool {
@@ -110,12 +114,22 @@ func mayHaveReplica(shard *topology.Shard, node base.NodeID) bool {
 	return shard.FindReplica(node) != 0 || shard.IsMoving
 }
 
+// listPossibleLeaders returns the nodes of the shard id, its last known leader first. A departing replica leads until the move ends.
+func listPossibleLeaders(current *topology.Topology, id base.ShardID) []base.NodeID {
+	shard := current.GetShard(id)
+	nodes := system.ListNodes(slices.Concat(shard.Replicas, shard.Departing))
+	if index := slices.Index(nodes, current.GetLeader(id)); index > 0 {
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+	return nodes
+}
+
 // confirmMajority calls majorityMethod on the nodes of the shard id, until one confirms.
 func (r *Reconciler) confirmMajority(ctx context.Context, current *topology.Topology, id base.ShardID, excluded base.NodeID) bool {
-	return slices.ContainsFunc(current.GetShard(id).ListNodes(), func(node base.NodeID) bool {
+	return slices.ContainsFunc(listPossibleLeaders(current, id), func(node base.NodeID) bool {
 		ctx, cancel := context.WithTimeout(ctx, quarantineSpaceInterval)
 		defer cancel()
-		if node == excluded {
+		if node == excluded || excluded == anyMajority && node == r.GetID() {
 			return false
 		}
 		hasMajority, err := majorityMethod.Call(ctx, r.Transport, node, majorityRequest{current.GetGroupID(id), excluded})

@@ -55,12 +55,13 @@ type Reconciler struct {
 	loading sync.Map
 	// stagingMutex is held for reading during InstallStagedGroup.
 	stagingMutex sync.RWMutex
+	unlisted     unlistedReplicas
 }
 
 // Start begins to follow the topology.
 func (r *Reconciler) Start() {
-	r.Routines.Go(r.reconcileReplicas)
 	system.HandleFromMember(r.Transport, majorityMethod, r.handleMajorityCheck)
+	r.Routines.Go(r.reconcileReplicas)
 	r.Routines.Go(r.freeQuarantineSpace)
 }
 
@@ -85,7 +86,7 @@ func (r *Reconciler) reconcileReplicas() {
 	var reconciledVersion uint64
 	var generation base.Generation
 	quarantine, hasLog := slices.Clone(r.Quarantine), r.Identity.HasLog
-	for {
+	for redundancyChanged := r.unlisted.changes.Changes(); ; {
 		changed, current := r.Changes(), r.GetTopology()
 		if err := r.CheckMembership(current); err != nil {
 			r.Fail(err)
@@ -114,6 +115,8 @@ func (r *Reconciler) reconcileReplicas() {
 		select {
 		case <-changed:
 		case <-retry:
+		case <-redundancyChanged:
+			redundancyChanged, reconciledVersion = r.unlisted.changes.Changes(), 0
 		case <-r.Context.Done():
 			return
 		}
@@ -131,8 +134,9 @@ func (r *Reconciler) reconcileVersion(current *topology.Topology) error {
 			r.Host.SetTarget(replica.Group, BuildTarget(current, replica.Group, r.GetID()))
 		}
 	}
-	changes := PlanReplicaChanges(current, r.GetID(), replicas, storedGroups)
-	if len(changes) == 0 && !current.IsReplacing && !r.HasObsoleteWitness(current) {
+	suspended := r.suspendUnlistedReplicas(current, replicas)
+	changes := r.deferErasures(PlanReplicaChanges(current, r.GetID(), replicas, storedGroups), suspended)
+	if len(changes)+len(suspended) == 0 && !current.IsReplacing && !r.HasObsoleteWitness(current) {
 		return nil
 	}
 	// After a restart, an older cached topology would undo the changes below, or a restore's fence.

@@ -14,7 +14,7 @@ import (
 type ReplicaChange struct {
 	Group base.GroupID
 	// Removed is a replica to erase. The topology drops one only after its group has committed a
-	// membership without it.
+	// membership without it, but see deferErasures.
 	Removed base.ReplicaID
 	// DropsState is set if the engine has a state of the group that no replica may use.
 	DropsState bool
@@ -75,7 +75,7 @@ func PlanReplicaChanges(current *topology.Topology, node base.NodeID, replicas [
 // BuildTarget returns the target of a group of current, for its replica on node.
 func BuildTarget(current *topology.Topology, group base.GroupID, node base.NodeID) multiraft.Target {
 	shard := current.GetShard(group.Shard())
-	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), node)}
+	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Departing: shard.Departing, Leader: placement.ChooseLeader(current, group.Shard(), node)}
 	target.IsUnreplicated = current.ReplicationFactor == 1
 	// A node that is being drained stops leading at once, and then sends its state without delaying a client.
 	for _, replica := range shard.Departing {

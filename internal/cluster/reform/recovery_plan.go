@@ -20,7 +20,7 @@ const (
 	// RecoveryGap is added to the terms and the topology version.
 	RecoveryGap = 2 * kv.ReformedTermGap
 	// unknownNodeCount is added to the node ids, and unknownReplicaCount to the serial numbers of each
-	// group, when the system group is re-formed.
+	// group, when the system group is re-formed. Any other re-formed group skips its own serial numbers.
 	unknownNodeCount    = 2000
 	unknownReplicaCount = 1 << 12
 )
@@ -189,19 +189,29 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 	return plan, nil
 }
 
-// listSurvivors returns the logs of each group of current, by shard id.
+// listSurvivors returns the logs of each group of current, by shard id. They include suspended replicas, which do not vote.
 func listSurvivors(current *topology.Topology, logs map[base.NodeID][]ReplicaLog) [][]ReplicaLog {
 	survivors := make([][]ReplicaLog, current.GetShardCount()+1)
 	for _, node := range current.Nodes {
 		for _, log := range logs[node.ID] {
 			// The topology need not list a node that has a savedSystemState.
 			isSaved := log.Group == base.SystemGroup && log.Replica < current.GetShard(topology.SystemShard).RecoveredReplica && !log.IsActive
-			if isSaved || current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
+			isUnlisted := log.hasState() && !log.IsActive && system.IsUnlistedReplica(current, log.Group, log.Replica)
+			if isSaved || isUnlisted || current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
 				survivors[log.Group.Shard()] = append(survivors[log.Group.Shard()], log)
 			}
 		}
 	}
 	return survivors
+}
+
+// FindShardsWithState returns the shards that PlanRecovery can continue from one of logs.
+func FindShardsWithState(current *topology.Topology, logs map[base.NodeID][]ReplicaLog) map[base.ShardID]bool {
+	hasState := make(map[base.ShardID]bool)
+	for id, survivors := range listSurvivors(current, logs) {
+		hasState[base.ShardID(id)] = slices.ContainsFunc(survivors, ReplicaLog.hasState)
+	}
+	return hasState
 }
 
 func listAbsentNodes(shard *topology.Shard, logs map[base.NodeID][]ReplicaLog) []base.NodeID {
@@ -240,9 +250,14 @@ func findBestLog(survivors []ReplicaLog) (best ReplicaLog) {
 	return best
 }
 
-func countSurvivingVoters(survivors []ReplicaLog, voters []base.ReplicaID) (count int) {
+// isSuspended reports whether the replica has left shard, and was not replaced by a recovery.
+func (l ReplicaLog) isSuspended(shard *topology.Shard) bool {
+	return l.Replica >= shard.RecoveredReplica && shard.FindReplica(l.Replica.Node()) != l.Replica
+}
+
+func countSurvivingVoters(shard *topology.Shard, survivors []ReplicaLog, voters []base.ReplicaID) (count int) {
 	for _, log := range survivors {
-		if log.hasState() && slices.Contains(voters, log.Replica) {
+		if log.hasState() && !log.isSuspended(shard) && slices.Contains(voters, log.Replica) {
 			count++
 		}
 	}
@@ -260,15 +275,40 @@ func isMajorityLost(shard *topology.Shard, survivors []ReplicaLog, absentNodes [
 		}
 	}
 	hasDamage := slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsDamaged })
-	if slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive }) || len(absentNodes) == 0 && !hasDamage && shard.RecoverySource == "" {
+	switch {
+	case slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive }):
+		return false
+	case len(absentNodes) == 0 && hasNoCandidate(shard, survivors):
+		return true
+	case len(absentNodes) == 0 && !hasDamage && shard.RecoverySource == "":
 		return false
 	}
-	lacksMajority := func(voters []base.ReplicaID) bool { return 2*countSurvivingVoters(survivors, voters) <= len(voters) }
+	lacksMajority := func(voters []base.ReplicaID) bool {
+		return 2*countSurvivingVoters(shard, survivors, voters) <= len(voters)
+	}
 	best := findBestLog(survivors)
 	if incoming, outgoing := best.VoterSets[0], best.VoterSets[1]; len(outgoing) > 0 {
 		return lacksMajority(incoming) || lacksMajority(outgoing)
 	}
 	return lacksMajority(best.Voters)
+}
+
+// hasNoCandidate reports whether a survivor has a state, but none can be elected even with the votes of all listed replicas.
+// That takes disks from both sides of a move.
+func hasNoCandidate(shard *topology.Shard, survivors []ReplicaLog) bool {
+	states := slices.DeleteFunc(slices.Clone(survivors), func(log ReplicaLog) bool { return !log.hasState() || log.Replica < shard.RecoveredReplica })
+	hasMajority := func(voters []base.ReplicaID) bool {
+		available := slices.DeleteFunc(slices.Clone(voters), func(id base.ReplicaID) bool {
+			// A node creates its listed replica only after it has erased a suspended one.
+			return shard.FindReplica(id.Node()) != id || slices.ContainsFunc(states, func(log ReplicaLog) bool { return log.Replica.Node() == id.Node() && log.Replica != id })
+		})
+		return len(voters) == 0 || 2*len(available) > len(voters)
+	}
+	return len(states) > 0 && !slices.ContainsFunc(states, func(candidate ReplicaLog) bool {
+		lacksCommittedEntry := slices.ContainsFunc(states, func(log ReplicaLog) bool { return log.CommitIndex > candidate.LastIndex })
+		return !candidate.isSuspended(shard) && slices.Contains(candidate.Voters, candidate.Replica) && !lacksCommittedEntry &&
+			hasMajority(candidate.VoterSets[0]) && hasMajority(candidate.VoterSets[1])
+	})
 }
 
 func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors []ReplicaLog, backup Backup) ShardRecovery {
@@ -301,7 +341,7 @@ func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors
 	}
 	// Half of the voters include one of every majority, unless the topology has missed a move.
 	hasListedVoters := slices.Equal(slices.Sorted(slices.Values(best.Voters)), slices.Sorted(slices.Values(shard.Replicas)))
-	recovery.IsComplete = hasListedVoters && !shard.IsMoving && 2*countSurvivingVoters(survivors, shard.Replicas) >= len(shard.Replicas)
+	recovery.IsComplete = hasListedVoters && !shard.IsMoving && 2*countSurvivingVoters(shard, survivors, shard.Replicas) >= len(shard.Replicas)
 	return recovery
 }
 
@@ -319,7 +359,7 @@ func (p RecoveryPlan) EditTopology(editor *topology.Editor) {
 	}
 	for _, recovery := range p.Shards {
 		editor.UpdateShard(recovery.ID, func(shard *topology.Shard) {
-			shard.LastSerial++
+			shard.LastSerial += unknownReplicaCount // A disk that was copied later than the topology can have higher ones.
 			shard.RecoveredReplica, shard.RecoveryTerm, shard.RecoverySource = base.NewReplicaID(shard.LastSerial, recovery.Node), recovery.Term, recovery.Source
 			shard.Replicas, shard.IsPinned, shard.HomeNodes = []base.ReplicaID{shard.RecoveredReplica}, false, nil
 			if shard.PreferredLeader != 0 {

@@ -48,6 +48,16 @@ func recordReplacedGeneration(editor *topology.Editor) {
 	editor.SetDocument(replacedGenerationsKey, document)
 }
 
+// IsUnlistedReplica reports whether replica belongs to the history of a group of current, which does not list it.
+// MustSaveReplica covers those that a recovery or a restore has replaced.
+func IsUnlistedReplica(current *topology.Topology, group base.GroupID, replica base.ReplicaID) bool {
+	if !current.HasGroup(group) {
+		return false
+	}
+	shard := current.GetShard(group.Shard())
+	return replica >= shard.RecoveredReplica && shard.FindReplica(replica.Node()) != replica
+}
+
 // MustSaveReplica reports whether a replica that current no longer assigns may have the only copy of an
 // acknowledged write. hasFence is set if the replica has applied the fence of a restore.
 func MustSaveReplica(current *topology.Topology, replica multiraft.ReplicaStatus, hasFence bool) bool {

@@ -132,12 +132,16 @@ type Confirmation struct {
 type Target struct {
 	Version uint64
 	Voters  []base.ReplicaID
+	// Departing replicas run until the group has reached Voters. Any other member may be suspended or erased.
+	Departing []base.ReplicaID
 	// Leader is the preferred leader, or 0 for no preference.
 	Leader base.NodeID
 	// StateSource, unless 0, is a follower that sends its state to a new replica in place of the leader.
 	StateSource base.ReplicaID
 	// IsUnreplicated is set if the replication factor is 1, so that the clock of a sole voter is that of a majority.
 	IsUnreplicated bool
+	// IsSuspended makes the local replica keep its state, and take no part in its group.
+	IsSuspended bool
 }
 
 // ReplicaStatus describes one local replica.

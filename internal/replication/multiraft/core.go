@@ -229,11 +229,14 @@ func (c *Core) runTick() {
 			continue
 		}
 		r.quorumChecks.tickConfirmations()
-		if r.isLeader() {
+		switch {
+		case r.target.IsSuspended:
+			r.election.tickSuspended()
+		case r.isLeader():
 			r.quorumChecks.passResumeCheck() // It starts the check after a pause, which could outlast the wait of the next proposal.
 			r.leadership.tickLeader(&handOverBudget)
 			isIdle = isIdle && r.leadership.isQuiescent
-		} else {
+		default:
 			r.election.tickFollower()
 		}
 	}

@@ -146,8 +146,8 @@ func (r *replica) getCommittedIndex() uint64 {
 // lacksRequiredEntry reports whether a term of this replica could replace an entry that a peer has committed.
 func (r *replica) lacksRequiredEntry() bool {
 	required := r.requiredEntry
-	// A sole voter stems from RecoverReplica, which gives up the entries of all peers.
-	if required.Index <= r.hardState.Commit || len(r.membership.voters) == 1 {
+	// RecoverReplica makes a sole voter in a later term, and gives up the entries of all peers.
+	if required.Index <= r.hardState.Commit || len(r.membership.voters) == 1 && r.getTermBound(r.log.getLastIndex()) > required.Term {
 		return false
 	}
 	return required.Index > r.log.getLastIndex() || r.getTermBound(required.Index) != required.Term

@@ -102,7 +102,7 @@ func (e *electionTimer) delayCampaign() {
 }
 
 func (e *electionTimer) runElectionTimer() {
-	if e.leader != 0 || e.install != nil || !e.core.isAvailable || !slices.Contains(e.membership.voters, e.id) {
+	if e.leader != 0 || e.install != nil || e.target.IsSuspended || !e.core.isAvailable || !slices.Contains(e.membership.voters, e.id) {
 		return
 	}
 	if e.lacksRequiredEntry() {
@@ -207,9 +207,21 @@ func (e *electionTimer) handleCommitNotice(from base.ReplicaID, notice signal) {
 	}
 }
 
+// tickSuspended makes the replica a follower without a leader.
+func (e *electionTimer) tickSuspended() {
+	if e.role != raft.StateFollower {
+		e.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(e.id), To: uint64(e.id), Term: e.hardState.Term + 1})
+	} else if e.leader != 0 {
+		e.forgetLeader()
+	}
+}
+
 func (e *electionTimer) tickFollower() {
 	if e.isDamaged {
 		e.receiver.requestRepair()
+	}
+	if e.leader == 0 {
+		e.receiver.requestRequiredEntry()
 	}
 	if e.leader != 0 && e.core.isUp(e.leader) {
 		e.lag.checkSelf()

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
@@ -74,18 +75,20 @@ func (h *Host) SkipLostRuns() {
 	h.core.writeGaps()
 }
 
-// RequireEntries keeps each replica from campaigning while it lacks one of entries, which peers have committed.
+// RequireEntries keeps each replica from campaigning while it lacks one of the entries that a peer has committed.
 // Among disks that were copied at different instants, a majority's votes no longer prove that a log has them.
 // It replaces the entries of its last call, and returns the groups that lack one.
-func (h *Host) RequireEntries(entries []EntryID) (lacking []base.GroupID) {
+func (h *Host) RequireEntries(entriesByNode map[base.NodeID][]EntryID) (lacking []base.GroupID) {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	for _, r := range h.core.ordered {
-		r.requiredEntry = EntryID{}
+		r.requiredEntry, r.requiredEntryHolder = EntryID{}, 0
 	}
-	for _, entry := range entries {
-		if r := h.core.replicas[entry.Group]; r != nil && entry.Index > r.requiredEntry.Index {
-			r.requiredEntry = entry
+	for _, node := range slices.Sorted(maps.Keys(entriesByNode)) {
+		for _, entry := range entriesByNode[node] {
+			if r := h.core.replicas[entry.Group]; r != nil && entry.Index > r.requiredEntry.Index {
+				r.requiredEntry, r.requiredEntryHolder = entry, node
+			}
 		}
 	}
 	for _, r := range h.core.ordered {

@@ -53,6 +53,9 @@ type leadership struct {
 func (c *Core) SetTarget(group base.GroupID, target Target) {
 	if r := c.replicas[group]; r != nil {
 		target.Voters = slices.Sorted(slices.Values(target.Voters))
+		if r.target.IsSuspended && !target.IsSuspended {
+			r.election.armElectionTimer(electionStagger)
+		}
 		r.target = target
 		if len(r.membership.voters) == 1 {
 			r.updateClock()
@@ -104,13 +107,19 @@ func (l *leadership) tickLeader(handOverBudget *int) {
 	}
 	l.settleMembership()
 	l.previousCommit = l.hardState.Commit
-	if l.isQuiescent && !isTransferring {
+	if l.isQuiescent && !isTransferring && l.membership.hasQuorum(l.isListed) {
 		return
 	}
 	l.isQuiescent = !isTransferring && l.hardState.Commit == l.lastIndex && l.membership.hasQuorum(l.core.isUp)
 	l.examineFollowers()
 	l.node.Tick()
 	l.markDirty()
+}
+
+// isListed reports whether the node of id runs that replica while it is up. A leader without a quorum of such voters
+// has to step down, so that `shard recover` sees the group as lost.
+func (l *leadership) isListed(id base.ReplicaID) bool {
+	return len(l.target.Voters) == 0 || slices.Contains(l.target.Voters, id) || slices.Contains(l.target.Departing, id)
 }
 
 // examineFollowers finds the live followers that lag, and what they need.
@@ -124,7 +133,7 @@ func (l *leadership) examineFollowers() {
 		}
 		// The first response to a new leader can take longer than Raft's quorum check.
 		mayRespond := progress.Match > 0 || !l.core.isExpired(l.electionTime, transport.HeartbeatTimeout)
-		if !progress.RecentActive && mayRespond {
+		if !progress.RecentActive && mayRespond && l.isListed(id) {
 			silent = append(silent, raftID)
 		}
 		l.needsResponses = l.needsResponses || progress.Match < l.lastIndex || progress.State != tracker.StateReplicate

@@ -52,7 +52,7 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 	if item.kind == itemTermReply {
 		c.getPeer(fromNode).queries.observeReply(item.round, c.now)
 	}
-	if r == nil || r.id.Serial() != item.toSerial || r.install != nil {
+	if r == nil || r.id.Serial() != item.toSerial || r.install != nil || r.target.IsSuspended {
 		return
 	}
 	switch item.kind {

@@ -38,8 +38,9 @@ type replica struct {
 	lastIndex uint64
 	// lastWrite numbers the latest log write that has a record of this replica.
 	lastWrite uint64
-	// requiredEntry is set by Host.RequireEntries.
-	requiredEntry EntryID
+	// requiredEntry and the node that has it are set by Host.RequireEntries.
+	requiredEntry       EntryID
+	requiredEntryHolder base.NodeID
 
 	// initialVoters is the membership until the first entry is applied.
 	initialVoters []base.ReplicaID

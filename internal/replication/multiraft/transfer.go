@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,6 +85,20 @@ func (s *stateReceiver) requestRepair() {
 	}
 	source := sources[(max(slices.Index(sources, s.leader), 0)+s.attemptCount)%len(sources)]
 	s.requestTransfer(Transfer{From: source, MinIndex: s.log.compactedIndex})
+}
+
+// requestRequiredEntry runs at each tick of a follower without a leader. If the holder of the required entry is joining or
+// has left the group, it cannot be elected, so the voters fetch its state instead.
+func (s *stateReceiver) requestRequiredEntry() {
+	if !s.lacksRequiredEntry() || !slices.Contains(s.membership.voters, s.id) {
+		return
+	}
+	holder := s.membership.findReplica(s.requiredEntryHolder)
+	isElectable := slices.Contains(s.membership.voters, holder) && (len(s.target.Voters) == 0 || slices.Contains(s.target.Voters, holder))
+	if !isElectable && s.core.IsPeerUp(s.requiredEntryHolder) {
+		// No replica has serial number 0, so the holder ignores Raft's response.
+		s.requestTransfer(Transfer{From: base.NewReplicaID(0, s.requiredEntryHolder), MinIndex: s.requiredEntry.Index})
+	}
 }
 
 func (s *stateReceiver) requestTransfer(transfer Transfer) {
@@ -252,13 +267,18 @@ func (s *stateReceiver) considerOffer(offer *Offer) {
 	}
 	s.processOutput()
 	// A leader of an earlier term than the sender's may lack the state's entries, and must not be told of them.
-	if s.leader != 0 && !s.isLeader() && offer.Term <= s.hardState.Term {
+	hasCurrentLeader := s.leader != 0 && !s.isLeader() && offer.Term <= s.hardState.Term
+	isRequired := s.leader == 0 && offer.From.Serial() == 0 && s.lacksRequiredEntry()
+	if hasCurrentLeader || isRequired {
 		s.stepRaft(&raftpb.Message{
-			Type: raftpb.MsgSnap, From: uint64(s.leader), To: uint64(s.id), Term: s.hardState.Term,
+			Type: raftpb.MsgSnap, From: uint64(cmp.Or(s.leader, offer.From)), To: uint64(s.id), Term: max(s.hardState.Term, offer.Term),
 			Snapshot: &raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{
 				Index: offer.Applied.Index, Term: offer.Applied.Term, ConfState: stored.confState,
 			}},
 		})
+		if isRequired {
+			s.election.forgetLeader()
+		}
 		s.processReady(offer)
 	}
 	term, err := s.log.Term(offer.Applied.Index)

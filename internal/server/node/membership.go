@@ -56,7 +56,7 @@ func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 func (n *Node) finishRemoval() error {
 	if !identity.IsHandedOver(n.Directory) {
 		n.Logger.Warn("stopped, because this node was removed from the cluster; its data directory may hold the only copy of writes " +
-			"that a restore replaced, so read it with `stillpoint node dump` before deleting it")
+			"that a restore or a rollback dropped, so read it with `stillpoint node dump` before deleting it")
 		return nil
 	}
 	n.Logger.Warn("stopped, because this node was removed from the cluster; to join as a new node, start on an empty data directory, " +

@@ -1,0 +1,108 @@
+package reconcile
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+// The topology drops a replica once others have its state, but their disks can have been rolled back since. So an unlisted
+// replica is suspended, and erased only once its group has a leader. Until then `shard recover` can continue from it.
+
+const (
+	maxLeaderCheckDelay = time.Second
+	// unlistedWarningDelay exceeds the time that an election takes.
+	unlistedWarningDelay = 10 * time.Second
+)
+
+type unlistedReplica struct {
+	group base.GroupID
+	id    base.ReplicaID
+}
+
+// unlistedReplicas tracks the suspended replicas. It is safe for concurrent use.
+type unlistedReplicas struct {
+	mutex sync.Mutex
+	// isRedundant has an entry for each suspended replica, which is true once its group has continued without it.
+	isRedundant map[unlistedReplica]bool
+	changes     syncutil.Notifier
+}
+
+// replaceAll forgets the replicas that are not in replicas. It returns the new ones, and the groups of those that must stay.
+func (u *unlistedReplicas) replaceAll(replicas []unlistedReplica) (added []unlistedReplica, keptGroups map[base.GroupID]bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	previous := u.isRedundant
+	u.isRedundant, keptGroups = make(map[unlistedReplica]bool), make(map[base.GroupID]bool)
+	for _, replica := range replicas {
+		isRedundant, isKnown := previous[replica]
+		u.isRedundant[replica], keptGroups[replica.group] = isRedundant, !isRedundant
+		if !isKnown {
+			added = append(added, replica)
+		}
+	}
+	return added, keptGroups
+}
+
+func (u *unlistedReplicas) isKept(replica unlistedReplica) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	isRedundant, isKnown := u.isRedundant[replica]
+	return isKnown && !isRedundant
+}
+
+func (u *unlistedReplicas) markAsRedundant(replica unlistedReplica) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.isRedundant[replica] = true
+	u.changes.Notify()
+}
+
+// SuspendUnlistedReplicas keeps the local replicas that current has dropped from forming a second majority of their groups.
+// Call it before the host starts.
+func (r *Reconciler) SuspendUnlistedReplicas(current *topology.Topology) {
+	r.suspendUnlistedReplicas(current, r.Host.ListReplicas())
+}
+
+func (r *Reconciler) suspendUnlistedReplicas(current *topology.Topology, replicas []multiraft.ReplicaStatus) (suspended []unlistedReplica) {
+	for _, replica := range replicas {
+		if len(replica.Voters) > 0 && system.IsUnlistedReplica(current, replica.Group, replica.Replica) {
+			r.Host.SetTarget(replica.Group, multiraft.Target{IsSuspended: true})
+			suspended = append(suspended, unlistedReplica{replica.Group, replica.Replica})
+		}
+	}
+	return suspended
+}
+
+// deferErasures returns changes without those that would erase one of suspended before its group has continued without it.
+func (r *Reconciler) deferErasures(changes []ReplicaChange, suspended []unlistedReplica) []ReplicaChange {
+	added, keptGroups := r.unlisted.replaceAll(suspended)
+	for _, replica := range added {
+		r.Routines.Go(func() { r.waitForLeader(replica) })
+	}
+	return slices.DeleteFunc(changes, func(change ReplicaChange) bool { return change.Removed != 0 && keptGroups[change.Group] })
+}
+
+// waitForLeader marks replica as redundant once another node leads its group, unless it stops being kept before.
+func (r *Reconciler) waitForLeader(replica unlistedReplica) {
+	startTime, hasWarned := time.Now(), false
+	for delay := system.MinRetryDelay; r.unlisted.isKept(replica); delay = min(2*delay, maxLeaderCheckDelay) {
+		if current := r.GetTopology(); current.HasGroup(replica.group) && r.confirmMajority(r.Context, current, replica.group.Shard(), anyMajority) {
+			r.unlisted.markAsRedundant(replica)
+			return
+		}
+		if !hasWarned && time.Since(startTime) > unlistedWarningDelay {
+			hasWarned = true
+			r.Logger.Warn("keeping a replica that has moved away, because its shard has no leader; if all nodes of the shard run, run `stillpoint shard recover`", "group", replica.group.String())
+		}
+		if syncutil.Sleep(r.Context, delay) != nil {
+			return
+		}
+	}
+}

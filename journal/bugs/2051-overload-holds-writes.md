@@ -11,18 +11,21 @@ Plain writes behind a full pipeline time out as transactions do: after 85 ms if 
 then started an overload. It now returns to what the node finishes within its target delay, and that loop has no refusal. A target of 1.5 base delays beside a light client
 refused that client in the model of an uneven machine.
 
-**Two connections.** They were exempt as a bulk load: at twice the peak, no write was refused, and the slowest took 1,846 ms. The bound now applies from two waiting connections on, and to a single one
-if most writes in its window are from others. The same load then had half of its writes refused, and the slowest answer took 266 and 637 ms in two runs, against 264 ms on eight connections.
-Exempting two connections unless their demand rose did not work: a flood of 4 KB values fills the buffers as fast as a bulk loader, and its writes still waited for 1,096 ms.
-
-**Open.** One connection on an idle node cannot be told from `valkey-cli --pipe`, which does not resend, so it is only slowed down. Several that fill their socket buffers at once wait behind a full pipeline for up to 1 s.
+**Open.** One or two connections cannot be told from `valkey-cli --pipe`, which does not resend, so they are only slowed down. A backlog that does not grow waits behind a full pipeline for up to 1 s.
 The first second of a flood is admitted as a burst, and delays a light client.
 With three nodes on one saturated core, an admitted `SET` takes about 65 ms and a transfer 140 ms, so 14% of the flood and 78% of a light client's transfers were still later than 100 ms, up to 410 ms. A target of 15 ms made
 99.8% of the flood and 85% of the transfers timely, but would starve a node that is slow at any load.
 
-**Cost.** A bulk load on two or more connections to one node can get `TRYAGAIN`. Two `valkey-cli --pipe` behind `awk` had 47% of their `SET`s and 76% of their `TXN`s refused; two that read files, and any single one, had none.
-An open loop of 200,000 `SET`s a second on three connections to each node, just at their capacity,
+**Failed attempt.** Commit 827383f7 applied the timeout of 85 ms from two waiting connections on, and removed the wait of 500 ms for the first batches of a burst. In an overload on two connections, late writes fell
+from 100% to 18%, and the slowest from 4,476 to 630 ms (one run each), so the bound still did not hold. An independent model that tested it found new refusals on healthy clusters:
+
+- Two `valkey-cli --pipe` loads of `TXN`s or 10 KB values on an idle node had 10 to 80% refused in 12 of 12 runs, against 0 of 12. So had two redis-py pipelines. The manual of 0.3.0 lets two connections wait.
+- A closed loop of 20,000 `SET`s that ends within 300 ms was refused in 4 of 5 runs with snapshots and 2 of 5 without, against 0 of 10.
+
+It also needed four tests of bulk loads to become weaker, so it was undone. Exempting two connections unless their demand rises does not work either: a flood of 4 KB values fills the buffers as fast as a bulk loader.
+
+**Cost.** A bulk load on three or more connections to one node can get `TRYAGAIN`. An open loop of 200,000 `SET`s a second on three connections to each node, just at their capacity,
 had 16% refused in one run with the early timeout behind a full pipeline. Without it, none was refused, and the median delay rose to 239 ms within 5 s.
 
-**Tests.** pace `TestOverloadAdmitsOrRefusesEachWriteWithin100Milliseconds`, `TestClosedLoopWithinTheTargetDelayWaitsOnlyAtItsStart`, `TestRisingBacklogBehindFullPipelinesIsRefusedWithin100MillisecondsAndABulkLoadIsNot`,
-`TestKnownIssueOverloadOnOneConnectionIsDelayedAndNotRefused`, `TestKnownIssueBacklogThatFillsTheSocketBuffersIsRefusedLate`, `TestKnownIssueStartOfAFloodDelaysALightClient`.
+**Tests.** pace `TestOverloadAdmitsOrRefusesEachWriteWithin100Milliseconds`, `TestClosedLoopWithinTheTargetDelayWaitsOnlyAtItsStart`, `TestOnlyARisingBacklogBehindFullPipelinesIsRefusedWithin100Milliseconds`,
+`TestKnownIssueOverloadOnTwoConnectionsIsDelayedAndNotRefused`, `TestKnownIssueBoundedBacklogBehindFullPipelinesIsRefusedLate`, `TestKnownIssueStartOfAFloodDelaysALightClient`.

@@ -26,13 +26,8 @@ Three nodes ran on three cores of a busy machine, alternating with 0.3.0. No run
 - The rate of the first 85 ms is no basis for the 500 ms. It was a quarter to a fortieth of the real one, because writes finish in waves, and up to 31% were refused.
 - Pausing the early refusals every second raised the p99 of a modelled open loop from under 70 ms to 85 ms.
 
-**The waits beyond the bound.** At first a bounded demand waited up to 500 ms until the node knew its rate, and 1 s behind a full pipeline. Both broke the bound of 100 ms. The first wait is gone, and only
-a connection that has filled its socket buffers still gets the second. On one core, seven shapes of batches that took 100 to 470 ms had 0 to 18% refused with the waits, and 0 to 6% without, in one run each.
-The first wait had also let an open loop show its rise. Without it, the refusals bounded the demand before they had lasted 250 ms, and in 5 of 80 runs of two models a slow node stayed at a delay of 585 ms.
-A rise now counts for 250 ms after its refusal, unless the client has stopped sending. None of 80 runs then failed.
-
-**Cost.** The first batches of a burst are refused by an early estimate of the rate. Beside a light client the bound wins: in one run, half of the batches' writes were
+**Cost.** In the first second of a burst, a bounded demand can wait 500 ms for the rate. Beside a light client the bound wins: in one run, half of the batches' writes were
 refused after 85 ms, at 62,000 commits a second against 46,000 of 0.3.0. Batches of over 500 ms in all are still refused, and can start an overload.
 
 **Tests.** pace `TestClosedLoopOfUnderHalfASecondIsStartedWithin100MillisecondsAndNotRefused`, `TestClosedLoopDoesNotSustainTheOverloadOfAFlood`, `TestClosedLoopBeyondHalfASecondKeepsItsGoodputAndTheBound`,
-`TestFirstBatchesAreStartedOrRefusedWithin100Milliseconds`, `TestBoundedBacklogBehindFullPipelinesIsRefusedWithin100Milliseconds`, `TestEndOfABulkLoadIsNotRefused`, `TestRiseThatItsRefusalsHideStartsAnOverload`; frontend `TestBacklogOfABlockedSenderIsNoOlderThanItsBuffers`.
+`TestKnownIssueExcessOfTheFirstBatchesIsRefusedLate`; frontend `TestBacklogOfABlockedSenderIsNoOlderThanItsBuffers`.

@@ -10,6 +10,4 @@
 
 **Cost.** In that second, its refusal takes over 100 ms, and the node reads nothing more from its connection.
 
-**Since then.** That wait broke the bound of 100 ms, so [only a single connection](2051-overload-holds-writes.md) still gets it. Two pipelines of 400 such transactions then had 20% refused in one of four runs, and none in the others.
-
-**Test.** `TestBurstOfHeavyTransactionsWaitsBeyond100MillisecondsOnlyOnOneConnection`.
+**Test.** `TestBurstOfTwoPipelinesOfHeavyTransactionsWaits`.

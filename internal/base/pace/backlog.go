@@ -85,9 +85,6 @@ func (c *Client) sampleBacklog(now time.Duration) {
 	a.mutex.Lock()
 	c.setBacklogCost(backlog.Cost)
 	c.backlog = backlog
-	if backlog.IsTruncated {
-		c.bulkLoadEndTime = now + maxBacklogDelay
-	}
 	c.demand.addSample(now, c.cost+backlog.Cost, backlog)
 	if a.contention.refusesEarly(now) { // The refusals bound any demand.
 		a.demand = demandTrend{}
@@ -149,4 +146,12 @@ func (c *Client) isServedClosedLoop(now time.Duration, w *window) bool {
 // what w finishes within maxBurstDelay is still refused, and so is a write that would delay a light client.
 func (c *Client) mayExceedLimit(now time.Duration, w *window) bool {
 	return c.isServedClosedLoop(now, w) && now >= c.controller.lightClientEndTime && w.cost < w.saturatedRate.getCostWithin(now, maxBurstDelay)
+}
+
+// awaitsRate reports whether the write of a closed loop waits beyond its timeout, because its excess is not known yet. At the
+// start of a burst, most work goes into writes that have not finished, and a fast node looks like a slow one.
+func (c *Client) awaitsRate(now time.Duration, w *window, delay time.Duration) bool {
+	a := c.controller
+	isMeasuring := now-a.delayStartTime < measurementDuration && a.node.saturatedRate.lastFinishTime > a.delayStartTime
+	return isMeasuring && delay < maxBurstDelay && c.isServedClosedLoop(now, w) && !c.mayExceedLimit(now, w)
 }

@@ -47,8 +47,6 @@ type Client struct {
 	measureBacklog func() Backlog
 	backlog        Backlog
 	demand         demandTrend
-	// Until bulkLoadEndTime, its unread input can be from a time when it filled the receive buffer, as a bulk loader does.
-	bulkLoadEndTime time.Duration
 	// countedBacklogCost is its part of the controller's backlogCost. See updateBacklogTotal.
 	countedBacklogCost int
 }
@@ -291,13 +289,11 @@ func (c *Client) WaitForPipeline(arrivalTime time.Time, wait func()) error {
 	c.isPipelined = true
 	c.noteWait(now, now-waitStartTime)
 	c.sampleBacklog(now)
-	kind, shape := waitPipelined, c.getLoadShape(now)
+	shape := c.getLoadShape(now)
 	if a.isExemptForBarrier(now) {
-		kind, shape = waitPipelineDepth, shapeUnknown
-	} else if now < c.bulkLoadEndTime {
-		kind = waitPipelineDepth
+		shape = shapeUnknown
 	}
-	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), kind, shape)
+	hasTimedOut := a.contention.observeWait(now, now-arrivalTime.Sub(a.origin), waitPipelineDepth, shape)
 	c.addWaits(-1)
 	if hasTimedOut {
 		c.noteRefusal(now)
@@ -324,10 +320,10 @@ func (c *Client) mayWait(now time.Duration, w *window, write *Write, arrivalTime
 	if write.IsPlain { // A bulk load outlasts a slow sync.
 		isBlocked = isBlocked && w.isStalled(now)
 	}
-	// A bulk load is slowed down only by a window that mostly holds its own writes.
-	isExcluded := 2*(c.cost-write.Cost) <= w.cost && now-arrivalTime >= idleClientTimeout
+	// A bulk load is slowed down only by its own writes.
+	isExcluded := c.cost == write.Cost && now-arrivalTime >= idleClientTimeout
 	hasTimedOut := a.contention.observeWait(now, now-arrivalTime, waitPipelined, c.getLoadShape(now))
-	return !hasTimedOut && !isBlocked && !isExcluded
+	return !hasTimedOut && !isBlocked && !isExcluded || c.awaitsRate(now, w, now-arrivalTime)
 }
 
 // waitForGrant reports whether w has counted the write. It releases the mutex while it waits.

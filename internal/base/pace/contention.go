@@ -7,12 +7,12 @@ const (
 	// which costs as many packets as a success. pipelineTimeout applies behind earlier writes of its client,
 	// whose replies need the rest of the 100 ms within which a write is answered.
 	idleClientTimeout, pipelineTimeout = 85 * time.Millisecond, 10 * time.Millisecond
-	// A client that waits alone is slowed down in place of refusals, because it can be valkey-cli --pipe, which does not resend.
-	maxBulkClientCount = 1
+	// maxBulkClientCount waiting clients are a bulk load, which is slowed down in place of refusals, because loaders do not resend.
+	maxBulkClientCount = 2
 	// A burst lasts up to maxBurstDuration, and a gap of maxContentionGap ends it.
 	maxBurstDuration, maxContentionGap = 250 * time.Millisecond, 250 * time.Millisecond
-	// maxBacklogDelay is the longest wait of a bulk loader behind its full pipeline. idleClientTimeout replaces it once
-	// the demand is seen to rise.
+	// maxBacklogDelay is the longest wait behind a full pipeline, as in a closed loop that exceeds its depth or in a bulk
+	// load. idleClientTimeout replaces it once the demand is seen to rise.
 	maxBacklogDelay = time.Second
 	// maxWaitDuration ends any wait for one window, also that of a bulk load. It exceeds the 1.5 s after which
 	// a write in progress times out and frees its room.
@@ -30,8 +30,6 @@ type contention struct {
 	// manyWaits has more waiting clients than a bulk load.
 	manyWaits                            period
 	overloadEndTime, earlyRefusalEndTime time.Duration
-	// riseEndTime is a burst's length after the last refusal of a rising demand. The refusals hide a rise that continues.
-	riseEndTime time.Duration
 	// hasRefusedQuietClient means that an early refusal has hit a client that had stopped sending, as a closed loop does.
 	hasRefusedQuietClient bool
 	// admissionBalance is the number of admitted writes less that of refused ones, within maxAdmissionBalance of 0.
@@ -44,9 +42,9 @@ type waitKind uint8
 const (
 	// waitIdle is a wait for a window, by a client that has no other write.
 	waitIdle waitKind = iota
-	// waitPipelined is a wait of a client that has other writes.
+	// waitPipelined is a wait for a window, by a client that has other writes.
 	waitPipelined
-	// waitPipelineDepth is a wait at the maximum depth of a pipeline, by a bulk loader or in a barrier.
+	// waitPipelineDepth is a wait for the client's own writes, at the maximum depth of its pipeline.
 	waitPipelineDepth
 )
 
@@ -70,13 +68,10 @@ func (c *contention) observeWait(now, delay time.Duration, kind waitKind, shape 
 // observeRefusal records the refusal of a pipelined write. Only a rising demand starts an overload. Early refusals would
 // sustain themselves in a closed loop, so they end after that of a quiet client, until the demand is seen to rise again.
 func (c *contention) observeRefusal(now time.Duration, isRising, isClientQuiet bool) {
-	if isRising {
-		c.riseEndTime = now + maxBurstDuration
-	}
 	switch {
 	case c.refusesEarly(now):
 		c.overloadEndTime, c.hasRefusedQuietClient = now+overloadRetention, c.hasRefusedQuietClient || isClientQuiet
-	case (isRising || now < c.riseEndTime && !isClientQuiet) && c.isLasting(now):
+	case isRising && c.isLasting(now):
 		c.overloadEndTime, c.hasRefusedQuietClient = now+overloadRetention, false
 	default:
 		return

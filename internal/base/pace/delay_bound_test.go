@@ -25,7 +25,7 @@ func measureOverloadDelay(t *testing.T, connectionCount int, isPlain bool) (maxD
 
 func TestOverloadAdmitsOrRefusesEachWriteWithin100Milliseconds(t *testing.T) {
 	t.Parallel()
-	for _, connectionCount := range []int{2, 3, 8, 500} {
+	for _, connectionCount := range []int{maxBulkClientCount + 1, 8, 500} {
 		for _, isPlain := range []bool{false, true} {
 			if delay := measureOverloadDelay(t, connectionCount, isPlain); delay > maxWriteDelay {
 				t.Errorf("%d connections, plain writes: %t; longest wait = %v, expected at most %v", connectionCount, isPlain, delay, maxWriteDelay)
@@ -34,8 +34,8 @@ func TestOverloadAdmitsOrRefusesEachWriteWithin100Milliseconds(t *testing.T) {
 	}
 }
 
-// The node cannot tell this connection from valkey-cli --pipe, which does not resend.
-func TestKnownIssueOverloadOnOneConnectionIsDelayedAndNotRefused(t *testing.T) {
+// The node cannot tell these connections from valkey-cli --pipe, which does not resend.
+func TestKnownIssueOverloadOnTwoConnectionsIsDelayedAndNotRefused(t *testing.T) {
 	t.Parallel()
 	var violation error
 	if delay := measureOverloadDelay(t, maxBulkClientCount, true); delay > maxWriteDelay {
@@ -198,23 +198,5 @@ func TestHeavyWritesOfIdleClientsExceedALimitOnlyByABoundedFactor(t *testing.T) 
 	}
 	if cost := controller.node.cost; cost > maxIdleExcessFactor*initialLimit {
 		t.Errorf("admitted cost = %d, expected at most %d", cost, maxIdleExcessFactor*initialLimit)
-	}
-}
-
-func TestRiseThatItsRefusalsHideStartsAnOverload(t *testing.T) {
-	for name, test := range map[string]struct{ startsRising, isClientQuiet, expected bool }{
-		"open loop":                  {startsRising: true, expected: true},
-		"batches that start in turn": {startsRising: true, isClientQuiet: true},
-		"closed loop":                {},
-	} {
-		c := contention{waiterCount: maxBulkClientCount + 1}
-		for now := time.Duration(0); now < 2*maxBurstDuration; now += time.Millisecond {
-			if c.observeWait(now, now, waitPipelined, shapeUnknown) {
-				c.observeRefusal(now, test.startsRising && now == idleClientTimeout, test.isClientQuiet)
-			}
-		}
-		if isOverloaded := c.isOverloaded(2 * maxBurstDuration); isOverloaded != test.expected {
-			t.Errorf("%s: isOverloaded = %t, expected %t", name, isOverloaded, test.expected)
-		}
 	}
 }

@@ -8,9 +8,9 @@ const measurementDuration = 2 * maxBurstDelay
 // rateMeter measures the rate of a window while its node delays writes. Unlike the rate of a round, it
 // averages the waves in which deep pipelines finish. It reads no clock.
 type rateMeter struct {
-	// finishedCost has finished since startTime.
-	startTime    time.Duration
-	finishedCost int
+	// finishedCost has finished from startTime until lastFinishTime.
+	startTime, lastFinishTime time.Duration
+	finishedCost              int
 }
 
 // addFinishedWrite forgets the writes before delayStartTime, when the node had spare capacity.
@@ -21,7 +21,7 @@ func (m *rateMeter) addFinishedWrite(now, delayStartTime time.Duration, cost int
 	case now-m.startTime > measurementDuration*3/2:
 		m.startTime, m.finishedCost = now-measurementDuration, m.getCostWithin(now, measurementDuration)
 	}
-	m.finishedCost += cost
+	m.lastFinishTime, m.finishedCost = now, m.finishedCost+cost
 }
 
 // getCostWithin returns the cost that the window finishes within duration.

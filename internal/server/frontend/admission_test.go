@@ -215,36 +215,16 @@ func expectExcessRefused(t *testing.T, keyCount int, value string) {
 	})
 }
 
-func TestBurstOfHeavyTransactionsWaitsBeyond100MillisecondsOnlyOnOneConnection(t *testing.T) {
-	const count, keyCount = 128, 51
-	for name, test := range map[string]struct {
-		prefixes      []string
-		stallDuration time.Duration
-		isRefused     bool
-	}{
-		"one connection":              {[]string{"a"}, 400 * time.Millisecond, false},
-		"two connections":             {[]string{"a", "b"}, 100 * time.Millisecond, true},
-		"two connections, brief wait": {[]string{"a", "b"}, 80 * time.Millisecond, false},
-	} {
-		runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
-			f.store.hold()
-			var clients []*testClient
-			clientCount := 2 * count / len(test.prefixes)
-			for _, prefix := range test.prefixes {
-				clients = append(clients, f.startWideTransactions(prefix, clientCount, keyCount, "1"))
-			}
-			time.Sleep(test.stallDuration)
-			f.store.release()
-			for _, client := range clients {
-				client.expect(slices.Repeat([]string{""}, clientCount)...)
-			}
-			f.store.update(func() {
-				if isRefused := len(f.store.values) < 2*count*keyCount; isRefused != test.isRefused {
-					t.Errorf("%s: %d of %d keys are written, expected refusals = %t", name, len(f.store.values), 2*count*keyCount, test.isRefused)
-				}
-			})
-		})
-	}
+func TestBurstOfTwoPipelinesOfHeavyTransactionsWaits(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		const count, keyCount = 128, 51
+		f.store.hold()
+		first, second := f.startWideTransactions("a", count, keyCount, "1"), f.startWideTransactions("b", count, keyCount, "1")
+		time.Sleep(400 * time.Millisecond)
+		f.store.release()
+		first.expect(slices.Repeat([]string{"+OK"}, count)...)
+		second.expect(slices.Repeat([]string{"+OK"}, count)...)
+	})
 }
 
 func TestManyFullPipelinesHaveTheirBacklogRefusedExceptItsReads(t *testing.T) {

@@ -56,6 +56,9 @@ const (
 	// FeatureStartCheck is the wait of a restarted shard for the transaction checksum.
 	FeatureStartCheck Feature = 5
 
+	// FeatureParticipantLists is the compressed list of participants that the shards of a wide transaction keep in their evidence.
+	FeatureParticipantLists Feature = 5
+
 	// FeatureSettledTotal is the computation of the transaction checksum without a barrier.
 	FeatureSettledTotal Feature = 5
 

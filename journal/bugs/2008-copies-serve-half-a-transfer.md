@@ -44,3 +44,6 @@ clients can read half of any transaction, and a resent one can be applied twice,
 `TestVolumeSnapshotsServeNoHalfTransactionBeforeTheirChecksum`, `TestVolumeSnapshotsServeNoHalfTransactionWhileRoundsFail`, `TestRestartedShardGetsItsVerdictAcrossADeadLink`,
 `TestStartWaitEndsOnlyWhenNoRoundCanBeExpected`, `TestLateRedoKeepsAWriteFromBeforeTheLastRestart`, `TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed`,
 and the expected failure `TestLimitVolumeSnapshotsServeHalfATransactionWhileAShardIsDown`.
+
+**Cost of waiting for progress.** An independent model started 7 of 24 nodes at once and the others 4 s apart, with one replica. The first shards served after 68.5 s instead of 5.6 s.
+With three replicas on 48 nodes that started 2 s apart, it was 33 s instead of 22 s. That stays: serving sooner is what exposed half a transaction.

@@ -12,4 +12,4 @@ also refused until the end of both its runs, 20 s after the loss, at 220 to 1,70
 The core is busy with about 25,000 resends a second, on thousands of connections. In a profile of one node, half of the samples were in connections, mostly in their system calls and not in admission.
 Each hop of an admitted transaction queues behind them. A later refusal would lower the rate of resends, but must come within 100 ms. What is left to try is a refusal that costs far less.
 
-**Test.** pace `TestKnownIssueResendsWithoutBackoffSustainTheNetworkLimit`.
+**Test.** pace `TestKnownIssueResendsWithoutBackoffSustainTheNetworkLimit`. Its model recovered in one of 49 runs, which failed the test, so it now looks for the violation in up to five runs.

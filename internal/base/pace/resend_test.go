@@ -50,8 +50,11 @@ func TestKnownIssueResendsWithoutBackoffSustainTheNetworkLimit(t *testing.T) {
 		t.Fatalf("%d refusals without the network limit, expected none", count)
 	}
 	var violation error
-	if count := countRefusalsAfterLoss(t, true); count > 0 {
-		violation = fmt.Errorf("%d refusals from 8 s after the loss, expected none", count)
+	// The order of the model's goroutines varies, and a few orders recover. The promise holds only if every run does.
+	for run := 0; run < 5 && violation == nil; run++ {
+		if count := countRefusalsAfterLoss(t, true); count > 0 {
+			violation = fmt.Errorf("%d refusals from 8 s after the loss, expected none", count)
+		}
 	}
 	testkit.ExpectFailure(t, violation, `refusals from 8 s after the loss`)
 }

@@ -3,7 +3,6 @@ package audit
 import (
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -44,34 +43,4 @@ func TestTimeIsRefusedInAFormerRepository(t *testing.T) {
 	}
 	cluster.MustRun("snapshot", "dump", lastID, "--repository", cluster.Repository)
 	cluster.MustRun("snapshot", "dump", "@"+time.Now().Format(time.RFC3339Nano), "--repository", current)
-}
-
-func TestFeedAsksAfterALostSiteWhoseReplacementHasAnotherRepository(t *testing.T) {
-	t.Parallel()
-	lost := clustertest.Start(t, devcluster.Options{NodeCount: 1})
-	writeKeys(t, lost, map[string]string{"first": "1"})
-	firstID := lost.MustCreateSnapshot().ID
-	consumer := auditor{t: t, repository: lost.Repository}.newConsumer(firstID, map[string]string{"first": "1"})
-	lost.KillNodes()
-	replacement := clustertest.Start(t, devcluster.Options{NodeCount: 1})
-	replacement.MustRunAdmin("restore", "@now", "--repository", lost.Repository)
-	writeKeys(t, replacement, map[string]string{"second": "1"})
-	lastID := replacement.MustCreateSnapshot().ID
-	series := repository.Manifest{ID: lastID}.GetSeries()
-	output, err := exec.Command(clustertest.BuildBinary(t), "feed", "--from", consumer.position, "--repository", lost.Repository).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), replacement.Repository) || !strings.Contains(string(output), series) {
-		t.Errorf("the feed ended with %q and %v, expected a failure that names cluster %s and its repository", output, err, series)
-	}
-	consumer.repository = replacement.Repository
-	consumer.applyLines(consumer.mustRunFeed("--from", consumer.position, "--from-repository", lost.Repository, "--source-cluster", series), lastID, true)
-	if len(consumer.values) != 2 {
-		t.Errorf("values = %v, expected first and second", consumer.values)
-	}
-
-	// Permissions do not stop root, so a file takes the name of the register.
-	register := filepath.Join(lost.Repository, "witness", repository.Manifest{ID: firstID}.GetSeries(), "registers", "restores")
-	lost.Must(errors.Join(os.RemoveAll(register), os.WriteFile(register, nil, 0o600)))
-	if result := replacement.MustRunAdmin("restore", firstID, "--repository", lost.Repository, "--replace", "--json"); !strings.Contains(string(result), "the restore is not recorded in") {
-		t.Errorf("result = %s, expected a warning that the source has no record of the restore", result)
-	}
 }

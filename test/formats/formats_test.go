@@ -94,9 +94,7 @@ func TestDataDirectoryOpens(t *testing.T) {
 func TestRepositoryIsVerifiedAndRestored(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, directory string, expected expectation) {
 		cluster := clustertest.Start(t, devcluster.Options{ShardCount: shardCount + 3})
-		location := t.TempDir() // A restore records itself in its source.
-		mustSucceed(t, os.CopyFS(location, os.DirFS(filepath.Join(directory, "repository"))))
-		source := []string{"--repository", location, "--public-key", filepath.Join(directory, "signing.pub")}
+		source := []string{"--repository", filepath.Join(directory, "repository"), "--public-key", filepath.Join(directory, "signing.pub")}
 		for _, snapshot := range expected.Snapshots {
 			output := cluster.MustRun(append([]string{"snapshot", "verify", snapshot.ID, "--json"}, source...)...)
 			if actual := clustertest.DecodeJSON[devcluster.Verification](t, output); actual != snapshot.Verification {

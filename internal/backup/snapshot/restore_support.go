@@ -197,16 +197,13 @@ type RestoreRecord struct {
 
 // RecordRestore adds a restore to the history in the repository, once for each generation. If the
 // source is of another cluster and this one still has the default policy and no snapshot of data of its own,
-// it takes over the source's. It also records the restore in another cluster's repository. If either fails, warning says why.
+// it takes over the source's. If that fails, warning says why.
 func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) (warning string, err error) {
 	_, err = runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Command, error) {
 		policy, err := c.readSourcePolicy(ctx, &restore)
 		c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)
 		if err != nil {
 			warning = fmt.Sprintf("the cluster keeps the default schedule and retention, because it cannot verify those of the restored one; see `stillpoint snapshot settings`: %v", err)
-		}
-		if err := c.recordRestoreInSource(ctx, restore); err != nil {
-			warning = strings.TrimPrefix(warning+"; "+err.Error(), "; ")
 		}
 		defer c.waitForPublication(ctx) // A later selection by time must see the restore.
 		return c.runOnce(ctx, fmt.Sprint(catalog.InternalRequestPrefix, "restore-", restore.Generation), func(now catalog.Clock, _ *catalog.Command) error {

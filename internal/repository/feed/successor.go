@@ -136,9 +136,6 @@ func newUnknownOriginError(current *series, candidates []*series) error {
 func (c *cutFinder) checkOtherWriters(ctx context.Context, later []*series) error {
 	scope := c.graph.findScope(c.current)
 	if len(later) == 0 {
-		if err := c.checkRestoresElsewhere(ctx, scope); err != nil {
-			return err
-		}
 		if c.Follows && c.writers.isLongStopped(ctx, c.current, scope) {
 			c.warnOnce("the cluster of series %s has stopped or cannot write to the repository; if a new cluster replaces it in another repository, "+
 				"give that as --repository, this one as --from-repository, and its id as --source-cluster", c.current.Series)

@@ -171,9 +171,20 @@ func (f *revertFlags) runRevert(command *cobra.Command, client *batchclient.Clie
 		}
 	})
 	if err == nil && result.ConflictKeyCount > 0 {
-		return fmt.Errorf("%d keys are conflicts, which have changed since %s and keep their values; see --conflicts-file and --overwrite", result.ConflictKeyCount, to.ID)
+		return f.newConflictError(result, to.ID)
 	}
 	return err
+}
+
+func (f *revertFlags) newConflictError(result *revert.Result, toID string) error {
+	advice := "see --conflicts-file and --overwrite"
+	if f.overwrites {
+		advice = "clients keep writing them, so pause those and repeat the command"
+	} else if result.ExhaustedKeyCount > 0 {
+		advice = fmt.Sprintf("for %d of them, earlier runs with these cuts have used all their transaction ids and may have reverted them, so only --overwrite reverts them; "+
+			"see --conflicts-file", result.ExhaustedKeyCount)
+	}
+	return fmt.Errorf("%d keys are conflicts, which have changed since %s and keep their values; %s", result.ConflictKeyCount, toID, advice)
 }
 
 type revertPass func(context.Context, *batchclient.Client, revert.Options) (*revert.Result, error)

@@ -7,11 +7,11 @@
 **Cause.** A run read the ids of the first four tries, and went on only if all were used. The fifth id outlived them.
 
 **Fix.** Before a try after the fourth, a run uses one of four marker ids of the key, in a transaction that always fails. Every run reads the markers, and reads all 84 tries if another run's exists.
-A key without an unused marker or try stays as a conflict.
+A key without an unused marker or try is a conflict, which only `--overwrite` reverts (bug 2480).
 
 **Rejected.** A marker after the commit is lost if the run is interrupted. A separate chain of tries for each run lets two overlapping runs both write. One marker for all keys is not permitted to a confined user.
 
 **Cost.** Eight `TXNSTATUS` for each key and pass instead of four. 100,000 keys, with one node and the command on the same three cores, took 7.6 and 7.7 s instead of 6.2 and 6.1 s, and the node
-used 10.2 s of CPU both times instead of 7.8 and 7.6 s. At most eight runs with the same cuts can write one key within the retention.
+used 10.2 s of CPU both times instead of 7.8 and 7.6 s.
 
 **Tests.** `TestRevertRemembersAFifthTryAfterTheFirstFourHaveExpired`, `TestRevertLeavesAKeyWhoseTryNoLaterRunCouldFind`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
@@ -267,19 +269,52 @@ func TestRevertRemembersAFifthTryAfterTheFirstFourHaveExpired(t *testing.T) {
 	f.expectWriteToStay("key:4")
 }
 
-func TestRevertLeavesAKeyWhoseTryNoLaterRunCouldFind(t *testing.T) {
-	f := newRevertFixture(t, 0)
-	f.Selection.Prefixes, f.Overwrites = [][]byte{[]byte("key:4")}, true
-	for runCount := range 9 {
-		f.Must(f.client.Set(t.Context(), "key:4", "deposit", 0).Err())
-		expected, expectedConflictCount := "good", int64(runCount/8)
-		if expectedConflictCount > 0 {
-			expected = "deposit"
-		}
-		if result, value := f.revertKeys(func() {}), f.client.Get(t.Context(), "key:4").Val(); value != expected || result.ConflictKeyCount != expectedConflictCount {
-			t.Fatalf("value after %d earlier runs = %q with the result %+v, expected %q and %d conflicts", runCount, value, result, expected, expectedConflictCount)
+// useAllIDs runs revert with Overwrites beside a writer of key:4 that makes every try fail.
+func (f *revertFixture) useAllIDs() {
+	f.Selection.Prefixes, f.Overwrites, f.raceCount = [][]byte{[]byte("key:4")}, true, math.MaxInt32
+	for range 4 {
+		if result := f.revertKeys(func() { f.client.Set(f.t.Context(), "key:4", rand.Text(), 0) }); result.ConflictKeyCount != 1 {
+			f.t.Fatalf("result beside a writer = %+v, expected a conflict", result)
 		}
 	}
+}
+
+func TestRevertOverwritesAKeyWhoseIDsAreAllUsed(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.useAllIDs()
+	for _, live := range []string{"deposit", "bad"} {
+		f.Must(f.client.Set(t.Context(), "key:4", live, 0).Err())
+		if result, value := f.revertKeys(func() {}), f.client.Get(t.Context(), "key:4").Val(); value != "good" || result.OverwrittenKeyCount != 1 {
+			t.Errorf("value after %q = %q with the result %+v, expected good as an overwritten conflict", live, value, result)
+		}
+	}
+}
+
+func TestRevertLeavesAKeyWhoseTryNoLaterRunCouldFind(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.useAllIDs()
+	f.revertKeys(func() {})
+	f.Must(f.client.Set(t.Context(), "key:4", "bad", 0).Err())
+	_, err := f.RunAdmin(t.Context(), "revert", "--from", f.From.Manifest.ID, "--to", f.To.Manifest.ID, "--prefix", "key:4", "--yes")
+	if value := f.client.Get(t.Context(), "key:4").Val(); value != "bad" || err == nil || !strings.Contains(err.Error(), "have used all their transaction ids") {
+		t.Errorf("value = %q with the error %v, expected bad and an error that names the used ids", value, err)
+	}
+}
+
+func TestKnownIssueRevertForgetsAnOverwriteWithARandomID(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	f.useAllIDs()
+	f.revertKeys(func() {})
+	// The next run gets unused ids, which is the state after the expiry of all but the random one.
+	f.editRequest = func(request []byte) { copy(request, bytes.ReplaceAll(request, []byte("revert:"), []byte("REVERT:"))) }
+	f.Overwrites = false
+	f.Must(f.client.Set(t.Context(), "key:4", "bad", 0).Err())
+	f.revertKeys(func() {})
+	var violation error
+	if value := f.client.Get(t.Context(), "key:4").Val(); value != "bad" {
+		violation = fmt.Errorf("the write that followed the revert became %q", value)
+	}
+	testkit.ExpectFailure(t, violation, `^the write that followed the revert became "good"$`)
 }
 
 func TestRevertRemembersALaterRunAfterTheIDOfTheFirstHasExpired(t *testing.T) {

@@ -58,6 +58,8 @@ type Result struct {
 	EarlierKeyCount int64 `json:"earlier_key_count"`
 	// OverwrittenKeyCount counts the reverted keys that were conflicts.
 	OverwrittenKeyCount int64 `json:"overwritten_key_count"`
+	// ExhaustedKeyCount counts the keys of ConflictKeyCount that have no unused transaction id.
+	ExhaustedKeyCount int64 `json:"-"`
 	// NetChange is what the reverted keys add to the sum of all integer values.
 	NetChange big.Int `json:"-"`
 }
@@ -68,6 +70,7 @@ func (r *Result) addResult(other *Result) {
 	r.ConflictKeyCount += other.ConflictKeyCount
 	r.EarlierKeyCount += other.EarlierKeyCount
 	r.OverwrittenKeyCount += other.OverwrittenKeyCount
+	r.ExhaustedKeyCount += other.ExhaustedKeyCount
 	r.NetChange.Add(&r.NetChange, &other.NetChange)
 }
 
@@ -176,7 +179,7 @@ func (p *pass) revertBatch(ctx context.Context, keys []*changedKey) error {
 }
 
 func (p *pass) needsWrite(key *changedKey) bool {
-	return key.state == stateBad || key.state == stateConflict && p.Overwrites && key.refusalCount < maxRefusalCount && key.hasUnusedIDs()
+	return key.state == stateBad || key.state == stateConflict && p.Overwrites && key.refusalCount < maxRefusalCount
 }
 
 func (p *pass) writeConflicts(keys []*changedKey) error {
@@ -209,6 +212,9 @@ func (p *pass) countKeys(keys []*changedKey) {
 			result.EarlierKeyCount++
 		case !p.needsWrite(key):
 			result.ConflictKeyCount++
+			if !key.hasUnusedIDs() {
+				result.ExhaustedKeyCount++
+			}
 		default:
 			result.RevertedKeyCount++
 			key.addNetChange(&result.NetChange)

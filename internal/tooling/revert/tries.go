@@ -19,7 +19,7 @@ import (
 const (
 	// minReadTryCount is how many tries of a key are read even behind an unused one.
 	minReadTryCount = 4
-	// maxMarkerCount and maxTryCount bound the ids of a key. Without an unused one, the key is not written.
+	// maxMarkerCount and maxTryCount bound the ids of a key. Without an unused one, only Options.Overwrites writes the key, with a random id.
 	maxMarkerCount = 4
 	maxTryCount    = minReadTryCount + maxMarkerCount*maxRefusalCount
 
@@ -113,7 +113,7 @@ func (s trySearch) applyReplies() (startNumber, endNumber int) {
 func (p *pass) writeMarkers(ctx context.Context, keys []*changedKey) error {
 	var markers []*batchclient.Request
 	for _, key := range keys {
-		if key.needsMarker() {
+		if key.needsMarker() && key.hasUnusedIDs() {
 			marker := p.newIDRequest("txn", key, markerPrefix, key.markerNumber, "write the keys")
 			// The guards contradict each other, so the transaction stores only its id, and no feed lists it.
 			marker.Arguments, marker.HasSharedID = append(marker.Arguments, "ifexists", key.name, "ifabsent", key.name, "del", key.name), true
@@ -123,7 +123,8 @@ func (p *pass) writeMarkers(ctx context.Context, keys []*changedKey) error {
 	return p.client.SendRequests(ctx, markers)
 }
 
-// writeKeys reverts keys, and finishes those whose guards hold. The ids are random in a cluster that cannot look them up.
+// writeKeys reverts keys, and finishes those whose guards hold. The ids are random in a cluster that cannot look them up,
+// and for a key without an unused one.
 func (p *pass) writeKeys(ctx context.Context, keys []*changedKey) error {
 	const description = "write the keys"
 	if err := p.writeMarkers(ctx, keys); err != nil {
@@ -131,7 +132,7 @@ func (p *pass) writeKeys(ctx context.Context, keys []*changedKey) error {
 	}
 	transactions := make([]*batchclient.Request, len(keys))
 	for index, key := range keys {
-		if p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
+		if p.ClusterVersion.Supports(base.FeatureTransactionStatus) && key.hasUnusedIDs() {
 			transactions[index] = p.newIDRequest("txn", key, "", key.tryNumber, description)
 			// This guard always holds. It makes the operations differ from those of other runs, whose OK the id would otherwise replay.
 			transactions[index].Arguments = append(transactions[index].Arguments, "ifne", key.name, p.nonce)

@@ -7,16 +7,16 @@ without them for any time. `@now` did the same in an outdated copy that the clus
 
 **Cause.** The absence of a later cut counted as proof that none exists.
 
-**Fix.** A time after the last cut needs a statement or a claim of an incarnation from that time, and claims now carry one. Otherwise it is refused if the notice says that the cluster has moved, and so is `@now`.
-Without a notice it is refused over 10 s after the last record, unless the cluster claims again within 12.5 s. The topology version of a claim tells a move from another name of the same repository.
+**Fix.** `@now` is refused if the notice says that the cluster has moved, and so is a time after the last statement or claim of an incarnation. Claims now carry a time.
+The topology version of a claim tells a move from another name of the same repository.
 `@now` also gets the check for an outdated copy that `latest` has. After a lost site there is no notice, so `restore @now` works as before.
 
 **Rejected.** Watching the claims alone needs no new field, but would refuse a time shortly before the crash of an idle cluster. A first version allowed 70 s without a dated claim, and refused
 times within a longer recovery interval, which `TestRestoreAcceptsATimeBeforeTheNextPointIsDue` caught.
 
-**Cost.** A time over 10 s after a cluster has stopped is refused, after 12.5 s, where it selected the last cut. A future time waits up to 5 s for a running cluster.
+**Cost.** A time up to 5 s before a move is refused, if no cut follows it. The first fix also refused a time over 10 s after the last record without a notice, which is bug 2483.
 
-**Limit.** A move that the former repository could not record, and a copy that the cluster never uses, have the same objects as a crash. There `@now` selects the last cut, and so does a time up to 10 s after the last claim.
+**Limit.** A move that the former repository could not record, and a copy that the cluster never uses, have the same objects as a crash. There `@now` selects the last cut, and so does a time at which no recovery point was overdue.
 `TestKnownIssueNowSelectsTheLastCutAfterAnUnrecordedMove` shows it.
 
 **Tests.** `TestTimeAfterTheLastUseOfARepositoryIsRefused`, `TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts`, `TestTimeIsRefusedInAFormerRepository`.

@@ -9,19 +9,45 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
+// expectTimeRefusals checks that the repository former refuses the current time and @now, and names the repository current.
+func expectTimeRefusals(t *testing.T, former, current string, environment ...string) {
+	t.Helper()
+	for _, selector := range []string{"@now", "@" + time.Now().Format(time.RFC3339Nano)} {
+		command := exec.Command(clustertest.BuildBinary(t), "snapshot", "dump", selector, "--repository", former)
+		command.Env = append(command.Environ(), environment...)
+		output, err := command.CombinedOutput()
+		if err == nil || !strings.Contains(string(output), current) {
+			t.Errorf("output for %s = %q, expected a refusal that names %s", selector, output, current)
+		}
+	}
+}
+
 func TestTimeIsRefusedInAFormerRepository(t *testing.T) {
 	t.Parallel()
 	cluster, current := clustertest.Start(t, devcluster.Options{NodeCount: 1}), filepath.Join(t.TempDir(), "current")
 	lastID := cluster.MustCreateSnapshot().ID
-	// The coordinator notes its first repository within a second, and a later claim shows that it has run for longer.
-	registers := new(witness.Client).GetReaderStore(cluster.Repository, repository.Manifest{ID: lastID}.GetSeries())
-	minClaimTime := time.Now().Add(2 * time.Second)
+	cluster.MustRunAdmin("snapshot", "settings", "--repository", current)
+	expectTimeRefusals(t, cluster.Repository, current)
+	writeKeys(t, cluster, map[string]string{"later": "1"})
+	cluster.MustCreateSnapshot()
+	expectTimeRefusals(t, cluster.Repository, current)
+	cluster.MustRun("snapshot", "dump", lastID, "--repository", cluster.Repository)
+	cluster.MustRun("snapshot", "dump", "@"+time.Now().Format(time.RFC3339Nano), "--repository", current)
+}
+
+func TestTimeIsRefusedAfterAMoveByACoordinatorWhoseClockIsAhead(t *testing.T) {
+	t.Parallel()
+	cluster, current := clustertest.Start(t, devcluster.Options{NodeCount: 3}, "faults"), filepath.Join(t.TempDir(), "current")
+	registers := new(witness.Client).GetReaderStore(cluster.Repository, repository.Manifest{ID: cluster.MustCreateSnapshot().ID}.GetSeries())
+	cluster.SetFaultPlan(cluster.FindCoordinator(), fault.Plan{ClockOffset: time.Hour})
+	minClaimTime := time.Now().Add(time.Second)
 	clustertest.WaitUntil(t, func() error {
 		if claim, err := registers.ReadIncarnation(t.Context()); err != nil || claim.Time.Before(minClaimTime) {
 			return errors.Join(err, fmt.Errorf("time of the claim = %v, expected at least %v", claim.Time, minClaimTime))
@@ -31,16 +57,5 @@ func TestTimeIsRefusedInAFormerRepository(t *testing.T) {
 	cluster.MustRunAdmin("snapshot", "settings", "--repository", current)
 	writeKeys(t, cluster, map[string]string{"later": "1"})
 	cluster.MustCreateSnapshot()
-	for _, selector := range []string{"@now", "@" + time.Now().Format(time.RFC3339Nano)} {
-		// The notice can follow the end of the command that moves the cluster.
-		clustertest.WaitUntil(t, func() error {
-			output, err := exec.Command(clustertest.BuildBinary(t), "snapshot", "dump", selector, "--repository", cluster.Repository).CombinedOutput()
-			if err == nil || !strings.Contains(string(output), current) {
-				return fmt.Errorf("output for %s = %q, expected a refusal that names %s", selector, output, current)
-			}
-			return nil
-		})
-	}
-	cluster.MustRun("snapshot", "dump", lastID, "--repository", cluster.Repository)
-	cluster.MustRun("snapshot", "dump", "@"+time.Now().Format(time.RFC3339Nano), "--repository", current)
+	expectTimeRefusals(t, cluster.Repository, current)
 }

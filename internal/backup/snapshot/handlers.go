@@ -182,6 +182,12 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 		if err := settings.ValidateChange(&previous); err != nil {
 			return catalog.Settings{}, admin.Errorf(admin.ErrInvalid, "%v", err)
 		}
+		// The notice of a move goes to the series and the repository of the previous notice.
+		c.system.WaitForNotice(ctx, func() bool {
+			notice, err := c.system.LoadNotice()
+			header := c.getHeader()
+			return err == nil && notice.ClusterID == header.Series && notice.Repository == header.Repository
+		})
 		if err := c.changeRepository(ctx, *change.Repository); err != nil {
 			return catalog.Settings{}, err
 		}
@@ -196,6 +202,9 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 		return catalog.Settings{}, err
 	}
 	settings := c.waitForPublication(ctx).Settings
+	if change.Repository != nil {
+		c.system.WaitForNotice(ctx, c.system.IsMoveRecorded) // A later selection by time in the former repository must see the move.
+	}
 	return settings, c.system.WaitUntilRecoverable(ctx, func() bool { return c.isChangeRecorded(change) })
 }
 

@@ -83,12 +83,20 @@ func (c *Claimant) runOperation(current *topology.Topology) (outcome result) {
 	case operationSend:
 		outcome.newest, outcome.err = store.ClaimIncarnation(ctx, witness.Incarnation{
 			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), RecoveryTerm: c.core.recoveryTerm,
-			Time: time.Now().UTC(), TopologyVersion: current.Version,
+			Time: c.readGroupTime(), TopologyVersion: current.Version,
 		})
 	case operationLeave:
 		outcome.err = c.leaveScope(store, current)
 	}
 	return outcome
+}
+
+// readGroupTime returns the time of the system group, which one fast clock cannot advance, or zero if that is unknown.
+func (c *Claimant) readGroupTime() time.Time {
+	if millis, isKnown := c.term.Node.Host.GetTimeMillis(base.SystemGroup); isKnown {
+		return time.UnixMilli(millis).UTC()
+	}
+	return time.Time{}
 }
 
 // observeIncarnation ends early if a peer reports that the cluster has held the incarnation since that peer started.

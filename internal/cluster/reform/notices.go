@@ -58,6 +58,14 @@ func (r *Records) IsMoveRecorded() bool {
 	})
 }
 
+// WaitForNotice returns once isDone is true, or after the time that one write of a notice may take.
+func (r *Records) WaitForNotice(ctx context.Context, isDone func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, witness.Timeout)
+	defer cancel()
+	for !isDone() && r.Context().Err() == nil && syncutil.Sleep(ctx, system.MinRetryDelay) == nil {
+	}
+}
+
 // ListOutdatedVoters returns the nodes that may have a replica of the system group without all changes that
 // were committed before the call. A node that is down counts, because it may not know that it has lost its vote.
 func (r *Records) ListOutdatedVoters(ctx context.Context) []base.NodeID {

@@ -31,7 +31,7 @@ type Incarnation struct {
 	Coordinator base.NodeID `json:"coordinator"`
 	// RecoveryTerm rises each time that `shard recover` re-forms the system group.
 	RecoveryTerm uint64 `json:"recovery_term,omitempty"`
-	// The cluster used this repository at Time, by the coordinator's clock, and in TopologyVersion. Releases up to 0.3.0 leave both zero.
+	// The cluster used this repository at Time, by the clock of the system group, and in TopologyVersion. Releases up to 0.3.0 leave both zero.
 	Time            time.Time `json:"time,omitzero"`
 	TopologyVersion uint64    `json:"topology_version,omitempty"`
 }

@@ -125,15 +125,7 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 			}
 		}
 		c.start.beginRound(c.describeCircumstances())
-		if err := c.start.checkObjection(); err != nil {
-			return err
-		}
 		c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
-		if c.start.objection != nil {
-			if err := c.claims.markAsBehind(c.start.history.Durable); err != nil {
-				return err
-			}
-		}
 		pending, err := c.executeActions(ctx)
 		if err != nil || pending.reason == "" {
 			return err
@@ -222,13 +214,10 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	if !c.start.isMoved && pending.reason != reasonLaterNodes {
 		c.SetAwaitedNodes(pending.nodes, repositoryError)
 	}
-	switch {
-	case repositoryError != "":
-		c.logWait(pending, "repository_error", repositoryError)
-	case pending.reason == reasonLastReplica && c.start.objection != nil:
-		c.logWait(pending, "evidence", c.start.objection)
-	default:
+	if repositoryError == "" {
 		c.logWait(pending)
+	} else {
+		c.logWait(pending, "repository_error", repositoryError)
 	}
 	return syncutil.Sleep(ctx, max(roundInterval, system.ComputeSpread(c.GetTopology())))
 }

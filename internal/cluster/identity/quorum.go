@@ -15,23 +15,21 @@ type witnesses struct {
 	// voters are those of the system group, of which voterQuorum make a majority together with the node.
 	voters      []base.NodeID
 	voterQuorum int
-	// replicaSets has the other nodes of each group of the node.
-	replicaSets [][]base.NodeID
 }
 
 func listWitnesses(current *topology.Topology, self base.NodeID) witnesses {
-	canAnswer := func(node base.NodeID) bool { return node != self && !slices.Contains(current.LostNodes, node) }
-	var replicaSets [][]base.NodeID
+	var peers []base.NodeID
 	for _, id := range current.ListNodeGroups(self) {
 		shard := current.GetShard(id)
-		replicaSets = append(replicaSets, filterNodes(system.ListNodes(slices.Concat(shard.Replicas, shard.Departing)), canAnswer))
+		peers = append(peers, system.ListNodes(slices.Concat(shard.Replicas, shard.Departing))...)
 	}
 	voters := current.GetShard(topology.SystemShard).ListNodes()
 	voterQuorum := len(voters)/2 + 1
 	if slices.Contains(voters, self) {
 		voterQuorum--
 	}
-	return witnesses{mergeNodes(replicaSets...), filterNodes(voters, canAnswer), voterQuorum, replicaSets}
+	canAnswer := func(node base.NodeID) bool { return node != self && !slices.Contains(current.LostNodes, node) }
+	return witnesses{filterNodes(mergeNodes(peers), canAnswer), filterNodes(voters, canAnswer), voterQuorum}
 }
 
 // mergeNodes returns the sorted union of lists.
@@ -129,21 +127,7 @@ func (s *start) findObstacleToRebuild(silentNodes []base.NodeID) wait {
 	case !s.isReplicated || len(s.peers) == 0:
 		return wait{reason: reasonBehind}
 	}
-	return s.findLastReplicaWait()
-}
-
-// findLastReplicaWait returns the zero value if each group of the node has another replica on an intact disk.
-func (s *start) findLastReplicaWait() (pending wait) {
-	intactAnswers := []answer{answerIntact}
-	if s.elapsed >= jointStartTimeout {
-		intactAnswers = append(intactAnswers, answerUnchecked)
-	}
-	for _, nodes := range s.replicaSets {
-		if len(s.selectByAnswer(nodes, intactAnswers...)) == 0 {
-			pending = wait{reasonLastReplica, mergeNodes(pending.nodes, s.selectByAnswer(nodes, answerNone, answerUnchecked))}
-		}
-	}
-	return pending
+	return wait{}
 }
 
 // findPossibleJointRollback makes peers that start together wait for the repository, which alone can show that all

@@ -80,7 +80,7 @@ type circumstances struct {
 }
 
 // start decides whether a process may act as its node. It has no clock and does no I/O. In each round, the caller
-// passes the witnesses' responses to handleResponse, calls beginRound and checkObjection, and executes the results of decide until one is
+// passes the witnesses' responses to handleResponse, calls beginRound, and executes the results of decide until one is
 // wait, rebuild or admit. An error of a handler wraps rollback.ErrOutdatedDisk, and ends the start.
 type start struct {
 	disk
@@ -101,8 +101,6 @@ type start struct {
 	isGenerationComplete bool
 	// hasLaterCopy is set once a witness whose disk is a copy too has seen a later state of the node.
 	hasLaterCopy bool
-	// objection is set once an intact witness has seen a later state of the node.
-	objection error
 	// remainingDelay is the part of moveDelay that no quorum has covered. lastQuorumTime is on the scale of elapsed.
 	remainingDelay, lastQuorumTime time.Duration
 	// acceptanceNumber is nonzero once an operator has accepted the disk. It is the lowest number of the next claim.
@@ -165,10 +163,6 @@ func (s *start) handleResponse(node base.NodeID, response checkResponse) error {
 	delete(s.deferredObjections, node)
 	if mayBeBehind := response.IsReadingRecord || response.getAnswer() == answerNone; objection != nil && mayBeBehind && s.elapsed < jointStartTimeout {
 		s.deferredObjections[node], objection = objection, nil
-	}
-	if objection != nil && !s.isNewFork {
-		// The disk may have the last replica of a shard, which only the answers of all peers show.
-		s.objection, objection, s.isBehind, s.hasLaterCopy = objection, nil, true, true
 	}
 	switch given := response.getAnswer(); {
 	case response.IsDeclaredCopy && s.isBehind:
@@ -233,14 +227,6 @@ func (s *start) handleRepositoryClaim(err error) {
 	s.isBehind = s.isBehind || errors.Is(err, witness.ErrSuperseded)
 }
 
-// checkObjection fails if an intact witness has exposed the disk, unless that may have the last replica of a shard.
-func (s *start) checkObjection() error {
-	if s.objection != nil && (s.isMoved || s.findLastReplicaWait().reason == "") {
-		return s.objection
-	}
-	return nil
-}
-
 func (s *start) decide() action {
 	if pending := s.findEarlierVoters(); pending.reason == reasonLaterGeneration || pending.reason != "" && s.acceptanceNumber == 0 {
 		return pending
@@ -254,8 +240,6 @@ func (s *start) decide() action {
 	switch missing := s.findMissingWitnesses(); {
 	case len(s.deferredObjections) > 0:
 		return wait{reasonUncheckedWitness, slices.Sorted(maps.Keys(s.deferredObjections))}
-	case s.objection != nil && s.findLastReplicaWait().reason != "":
-		return s.findLastReplicaWait()
 	case missing.reason != "":
 		return missing
 	case s.isBehind:

@@ -67,7 +67,7 @@ func newCrashedDisk() disk {
 
 func (w *scriptedWitnesses) startProcess(found disk) *scriptedProcess {
 	return &scriptedProcess{start: newStart(found), world: w, next: circumstances{
-		witnesses:    witnesses{peers: nodeIDs{2, 3}, voters: nodeIDs{4, 5, 6}, voterQuorum: 2, replicaSets: []nodeIDs{{2, 3}}},
+		witnesses:    witnesses{peers: nodeIDs{2, 3}, voters: nodeIDs{4, 5, 6}, voterQuorum: 2},
 		isReplicated: true, hasRepository: true, mayWriteRecords: true, peersStoreClaims: true,
 	}}
 }
@@ -85,9 +85,6 @@ func (p *scriptedProcess) runRound() action {
 	}
 	p.next.elapsed += roundDuration
 	p.beginRound(p.next)
-	if p.checkObjection() != nil {
-		return rebuild{}
-	}
 	for range 20 {
 		if result := p.executeAction(p.decide()); result != nil {
 			return result
@@ -243,23 +240,6 @@ func TestPeerThatHasSeenALaterStateExposesTheDisk(t *testing.T) {
 		w.responses[3], w.claims[3] = response, response.Start
 		w.startProcess(newCrashedDisk()).expectRound(rebuild{})
 	}
-}
-
-func TestExposedDiskWaitsWhileItMayHaveTheLastReplicaOfAShard(t *testing.T) {
-	w := newScriptedWitnesses(t)
-	w.responses[4] = checkResponse{IsOpen: true, RecordedSequence: diskSequence + 1}
-	w.setAnswer(answerBehind, 2)
-	w.setAnswer(answerNone, 3)
-	rebuilt, accepted, moved := w.startProcess(newCrashedDisk()), w.startProcess(newCrashedDisk()), w.startProcess(newCrashedDisk())
-	moved.next.isMoved = true
-	moved.expectRound(rebuild{})
-	rebuilt.expectRounds(time.Hour, wait{reasonLastReplica, nodeIDs{3}})
-	w.setAnswer(answerBehind, 3)
-	accepted.expectRounds(time.Hour, wait{reason: reasonLastReplica})
-	accepted.handleOperatorAcceptance(time.UnixMilli(0))
-	accepted.expectRound(admit{})
-	w.setAnswer(answerIntact, 3)
-	rebuilt.expectRound(rebuild{})
 }
 
 func TestPendingClaimLosesToAnotherTokenOfItsNumber(t *testing.T) {

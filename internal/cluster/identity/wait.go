@@ -18,7 +18,6 @@ const (
 	reasonCopy             waitReason = "the data directory is a copy, or the owner or mode of its files was changed"
 	reasonBehind           waitReason = "a later node or the repository shows that the disk was rolled back"
 	reasonJointRollback    waitReason = "a later node or the repository shows that the disks of this node and of its peers were rolled back together"
-	reasonLastReplica      waitReason = "a witness shows that the disk was rolled back, and no intact disk is known to have one of its shards"
 	reasonVotersBehind     waitReason = "a later node or the repository shows that the disks of the system group were rolled back"
 	reasonUnreadRecords    waitReason = "the repository has not answered yet"
 	reasonNoRepository     waitReason = "a peer is silent and the repository is unavailable"

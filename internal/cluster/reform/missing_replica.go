@@ -17,9 +17,14 @@ const replicaCreationTimeout = 15 * time.Second
 // CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It
 // needs no coordinator.
 func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
+	return waitForReplicas(ctx, s.GetTopology, s.queryInventories)
+}
+
+// waitForReplicas repeats queryLogs until checkReplicasExist succeeds or replicaCreationTimeout ends, and returns its last result.
+func waitForReplicas(ctx context.Context, getTopology func() *topology.Topology, queryLogs func(context.Context) (map[base.NodeID][]ReplicaLog, error)) (map[base.NodeID][]ReplicaLog, error) {
 	for deadline := time.Now().Add(replicaCreationTimeout); ; {
-		logs, err := s.queryInventories(ctx)
-		if err != nil || checkReplicasExist(s.GetTopology(), logs) == nil || time.Now().After(deadline) {
+		logs, err := queryLogs(ctx)
+		if err != nil || checkReplicasExist(getTopology(), logs) == nil || time.Now().After(deadline) {
 			return logs, err
 		}
 		if err := syncutil.Sleep(ctx, absenceProbeInterval); err != nil {

@@ -154,6 +154,47 @@ func TestKnownIssueAcceptedCopyFencesAStoppedOriginalThatHasAddedNodes(t *testin
 	testkit.ExpectFailure(t, violation, "^the copy has fenced its original$")
 }
 
+// The copy's repository has no entry that leads to the later one, as after a move by release 0.3.0.
+func TestKnownIssueLaterNodeInAnUnlistedRepositoryIsNotFenced(t *testing.T) {
+	t.Parallel()
+	var successorsPath string
+	r, later := rollBackBesideLaterNode(t, func(r rollback, _ func()) {
+		former := getStatus(t, r.Cluster)
+		successorsPath = filepath.Join(former.Repository, "witness", former.ClusterID, "registers", "successors")
+		r.MustRunAdmin("snapshot", "settings", "--repository", t.TempDir())
+		clustertest.WaitUntil(t, func() error { _, err := os.Stat(successorsPath); return err })
+	}, (*devcluster.Node).Pause)
+	r.Must(os.RemoveAll(successorsPath))
+	r.acceptAndStopCopy()
+	later.Resume()
+	var violation error
+	clustertest.WaitUntil(t, func() error {
+		if countLogLines(later, "earlier disks were accepted") > 0 {
+			return nil
+		}
+		err := runOnNode(t, later, "SET", "key:0", "lost")
+		if err == nil {
+			violation = errors.New("the later node has acknowledged a write")
+		}
+		return err
+	})
+	testkit.ExpectFailure(t, violation, "^the later node has acknowledged a write$")
+}
+
+func TestClusterRefusesARepositoryThatHasAbandonedIt(t *testing.T) {
+	t.Parallel()
+	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}
+	status, location := getStatus(t, r.Cluster), t.TempDir()
+	store := new(witness.Client).GetStore(topology.New(status.ClusterID, 1, location).Topology)
+	r.Must(store.MarkCluster(t.Context()))
+	r.Must(store.WriteAbandonment(t.Context(), 0, uint64(time.Now().UnixMilli()), 0))
+	_, err := r.RunAdmin(clustertest.NewContext(t), "snapshot", "settings", "--repository", location)
+	requireFailure(t, err, 1, "have fenced this cluster there")
+	if repository := getStatus(t, r.Cluster).Repository; repository != status.Repository {
+		t.Errorf("repository = %s, expected %s", repository, status.Repository)
+	}
+}
+
 func TestAcceptedDiskServesAfterAnAbandonmentFromAFasterClock(t *testing.T) {
 	t.Parallel()
 	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}

@@ -131,6 +131,9 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 	if err := c.checkRepository(ctx, location); err != nil {
 		return err
 	}
+	if err := c.checkNotAbandoned(ctx, location); err != nil {
+		return err
+	}
 	// location may lack a statement that is decided or published during the check.
 	var previous *catalog.Catalog
 	for range maxMoveTryCount {
@@ -152,6 +155,18 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 		previous = &checked
 	}
 	return admin.Errorf(admin.ErrUnavailable, "%v", errSequenceAdvanced)
+}
+
+// checkNotAbandoned refuses a location whose fence would stop all nodes of the cluster.
+func (c *coordinator) checkNotAbandoned(ctx context.Context, location string) error {
+	current := c.system.GetTopology()
+	switch isAbandoned, err := c.system.Node.Witness.GetStore(current).WithLocation(location).WithTimeout(probeTimeout).IsTopologyAbandoned(ctx, current); {
+	case isAbandoned:
+		return admin.Errorf(admin.ErrConflict, "earlier copies of this cluster's disks were accepted with the repository %s, and have fenced this cluster there; choose another location", location)
+	case err != nil:
+		return admin.Errorf(admin.ErrUnavailable, "read the fence in the repository %s: %v", location, err)
+	}
+	return nil
 }
 
 // canContinueSequence reports whether location has the published statements and the objects of the decided one.

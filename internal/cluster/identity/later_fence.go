@@ -25,12 +25,14 @@ var (
 	errSuccessorUnavailable = errors.New("cannot search for later nodes")
 )
 
-// laterHistory is a store that has the records of later nodes.
+// laterHistory is a store of a scope that has the records of later nodes.
 type laterHistory struct {
 	witness.Successor
 	store witness.Store
 	// isDiskStore is set if the disk's topology selects store.
 	isDiskStore bool
+	// hasLaterNodes is set if store itself has such records. Any other store only shows whether the scope is in use.
+	hasLaterNodes bool
 }
 
 // laterFence stops the nodes that joined after the topology accepted.
@@ -118,22 +120,21 @@ func (f *laterFence) listHistories() (histories []laterHistory, err error) {
 	if f.hasRecordedNodes && !slices.ContainsFunc(successors, origin.HasSameFence) {
 		successors = append(successors, origin)
 	}
+	scopesWithLaterNodes := map[string]bool{}
 	for _, successor := range successors {
 		// The store has no topology. Stops of the disk's voters prove nothing, because later nodes may have replaced them.
-		history := laterHistory{successor, diskStore.WithSuccessor(successor), successor.HasSameFence(origin)}
-		hasLaterNodes := f.hasRecordedNodes
+		history := laterHistory{successor, diskStore.WithSuccessor(successor), successor.HasSameFence(origin), f.hasRecordedNodes}
 		if !history.isDiskStore {
 			tokens, err := history.store.ListRecordTokens(f.Context)
 			if err := f.classifyError(err); err != nil {
 				return nil, err
 			}
-			hasLaterNodes = slices.ContainsFunc(tokens, func(token string) bool { return f.GetTopology().FindToken(token) == nil })
+			history.hasLaterNodes = slices.ContainsFunc(tokens, func(token string) bool { return f.GetTopology().FindToken(token) == nil })
 		}
-		if hasLaterNodes {
-			histories = append(histories, history)
-		}
+		scopesWithLaterNodes[history.Scope.ID] = scopesWithLaterNodes[history.Scope.ID] || history.hasLaterNodes
+		histories = append(histories, history)
 	}
-	return histories, nil
+	return slices.DeleteFunc(histories, func(history laterHistory) bool { return !scopesWithLaterNodes[history.Scope.ID] }), nil
 }
 
 // fenceHistories is one attempt of fenceLaterNodes.
@@ -151,7 +152,8 @@ func (f *laterFence) fenceHistories() error {
 			if history.isDiskStore || errors.Is(err, errLaterCoordinatorRuns) {
 				return err
 			}
-			isRunning[index] = isRunning[index] || err != nil
+			// A lost store does not count as running, because the later nodes may have returned to another store of the scope.
+			isRunning[index] = isRunning[index] || err != nil && history.hasLaterNodes
 			return f.classifyError(err)
 		})
 	}
@@ -163,7 +165,7 @@ func (f *laterFence) fenceHistories() error {
 	for index, history := range histories {
 		runningScopes[history.Scope.ID] = runningScopes[history.Scope.ID] || isRunning[index]
 	}
-	histories = slices.DeleteFunc(histories, func(history laterHistory) bool { return runningScopes[history.Scope.ID] })
+	histories = slices.DeleteFunc(histories, func(history laterHistory) bool { return !history.hasLaterNodes || runningScopes[history.Scope.ID] })
 	for _, history := range histories {
 		if err = f.writeAbandonment(history); !history.isDiskStore {
 			err = f.classifyError(err)

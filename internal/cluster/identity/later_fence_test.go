@@ -78,6 +78,27 @@ func TestAcceptedCloneFencesNoRepositoryOfItsRunningOriginal(t *testing.T) {
 	})
 }
 
+func TestSuccessorWithoutLaterNodesShowsWhetherTheOriginalRuns(t *testing.T) {
+	for _, isRunning := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, formerStore, later := newAcceptedChecker(t, base.MaxClusterVersion)
+			later.RepositoryURL = t.TempDir()
+			store := c.Witness.GetStore(later.Topology)
+			requireNoError(t, store.MarkCluster(t.Context()))
+			requireNoError(t, formerStore.WriteSuccessor(t.Context(), witness.NewSuccessor(later.Topology)))
+			for number := range uint64(4) {
+				if isRunning || number == 0 {
+					claimIncarnation(t, store, number+1, c.GetID())
+				}
+				pollAdmission(c, witness.ClaimInterval)
+			}
+			expectWait(t, pollAdmission(c, time.Minute), "")
+			expectAbandonment(t, formerStore, later.Topology, !isRunning)
+			expectAbandonment(t, store, later.Topology, false)
+		})
+	}
+}
+
 func TestLaterCoordinatorIsFencedOnlyAfterItHasCalledOrAnotherAcceptance(t *testing.T) {
 	for _, hasCalled := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -102,7 +123,7 @@ func TestLaterCoordinatorIsFencedOnlyAfterItHasCalledOrAnotherAcceptance(t *test
 func TestUnavailableSuccessorNeedsItsRepairOrAnotherAcceptance(t *testing.T) {
 	for _, isRepaired := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			c, _, later := newAcceptedChecker(t, base.MaxClusterVersion)
+			c, formerStore, later := newAcceptedChecker(t, base.MaxClusterVersion)
 			repository := t.TempDir()
 			store := continueInSuccessor(t, c, later, repository, witness.Scope{})
 			requireNoError(t, os.Rename(repository, repository+".unmounted"))
@@ -114,6 +135,7 @@ func TestUnavailableSuccessorNeedsItsRepairOrAnotherAcceptance(t *testing.T) {
 			requireNoError(t, os.Rename(repository+".unmounted", repository))
 			expectWait(t, pollAdmission(c, time.Minute), "")
 			expectAbandonment(t, store, later.Topology, isRepaired)
+			expectAbandonment(t, formerStore, later.Topology, true)
 		})
 	}
 }

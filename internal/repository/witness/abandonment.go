@@ -33,6 +33,15 @@ func (v Value) AbandonsTopology(current *topology.Topology) bool {
 	return current.Version < version && uint64(current.LastNodeID) > lastNodeID
 }
 
+// IsTopologyAbandoned reports whether the fence of s has given up the history of current. A store that the cluster has never used has no fence.
+func (s Store) IsTopologyAbandoned(ctx context.Context, current *topology.Topology) (bool, error) {
+	stored, err := s.ReadValue(ctx, s.GetFenceName())
+	if errors.Is(err, base.ErrCorrupt) || errors.Is(err, ErrNotMounted) {
+		err = nil
+	}
+	return stored.AbandonsTopology(current), err
+}
+
 // ReadAbandonedVersion returns the version of the abandonment, or 0 if the fence is none or is damaged.
 func (s Store) ReadAbandonedVersion(ctx context.Context) (uint64, error) {
 	stored, err := s.ReadValue(ctx, s.GetFenceName())

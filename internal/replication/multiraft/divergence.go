@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,12 +27,6 @@ func (r *replica) screenMessage(message *raftpb.Message) bool {
 		}
 	case message.Type == raftpb.MsgAppResp && !message.Reject && message.LogTerm != 0 && r.isLeader() && message.Term == r.hardState.Term:
 		return r.screenAcknowledgement(message) && r.core.divergence == nil
-	case message.Type == raftpb.MsgHeartbeat && message.Term >= r.hardState.Term && message.Commit > r.lastIndex:
-		// The leader counts entries that an operator has given up with this disk, and only a new term resets that. Raft answers with the term.
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: message.From, To: uint64(r.id), Term: message.Term + 1})
-	case (message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgVote) && r.lacksRequiredEntry() &&
-		cmp.Or(cmp.Compare(message.LogTerm, r.requiredEntry.Term), cmp.Compare(message.Index, r.requiredEntry.Index)) < 0:
-		return false // The lost acknowledgement of this replica may have committed that entry.
 	case message.Type == raftpb.MsgPreVote, message.Type == raftpb.MsgVote, message.Type == raftpb.MsgPreVoteResp && !message.Reject:
 		r.skipUntrustedTerms(message.From)
 	}

@@ -26,40 +26,6 @@ func TestReplicasCampaignOnlyOnceTheirRequiredEntryIsGivenUp(t *testing.T) {
 	}
 }
 
-// acceptRollback restarts node 2 on a disk that lacks ten writes, which node 1 has committed with it alone.
-func acceptRollback(t *testing.T) (c *scriptedCluster) {
-	c = newScriptedCluster(t, 1)
-	leader, accepted := c.nodes[0], c.nodes[1]
-	saved := scriptedNode{frames: slices.Clone(accepted.frames), firstSegment: accepted.firstSegment, states: maps.Clone(accepted.states)}
-	c.nodes[2].isDead = true
-	for range 10 {
-		c.mustWrite(leader, testGroup, 1)
-	}
-	accepted.frames, accepted.firstSegment, accepted.states = saved.frames, saved.firstSegment, saved.states
-	accepted.startCore()
-	accepted.sequences.Abandon(accepted.sequences.GetRunStart() - 1)
-	committed := leader.ordered[0].hardState
-	accepted.ordered[0].requiredEntry = EntryID{Group: testGroup, Index: committed.Commit, Term: committed.Term}
-	return c
-}
-
-func TestAcceptedFollowerCatchesUpWithALeaderThatCountsItsLostEntries(t *testing.T) {
-	c := acceptRollback(t)
-	c.runUntil(10*time.Second, "the accepted follower to catch up", func() bool { return c.nodes[1].getCount(testGroup) == 10 })
-}
-
-func TestAcceptedFollowerElectsNoReplicaThatLacksItsRequiredEntry(t *testing.T) {
-	c := acceptRollback(t)
-	c.nodes[0].isDead = true
-	c.nodes[2].startCore()
-	c.runFor(20 * time.Second)
-	if c.nodes[2].ordered[0].isLeader() {
-		t.Fatal("node 3 leads without the committed writes")
-	}
-	c.nodes[0].startCore()
-	c.runUntil(10*time.Second, "node 3 to catch up", func() bool { return c.nodes[2].getCount(testGroup) == 10 })
-}
-
 func TestSuspendedReplicasElectNoLeaderUntilTheyAreResumed(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	for _, target := range []Target{{IsSuspended: true}, {Voters: listTestVoters(1, 2, 3)}} {

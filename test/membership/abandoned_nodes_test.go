@@ -181,6 +181,19 @@ func TestKnownIssueLaterNodeInAnUnlistedRepositoryIsNotFenced(t *testing.T) {
 	testkit.ExpectFailure(t, violation, "^the later node has acknowledged a write$")
 }
 
+func TestAcknowledgedMoveHasItsSuccessorInTheFormerRepository(t *testing.T) {
+	t.Parallel()
+	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}
+	r.MustCreateSnapshot()
+	status, location := getStatus(t, r.Cluster), t.TempDir()
+	r.MustRunAdmin("snapshot", "settings", "--repository", location)
+	r.Nodes()[0].Kill()
+	successors, err := new(witness.Client).GetStore(topology.New(status.ClusterID, 1, status.Repository).Topology).ListSuccessors(t.Context())
+	if len(successors) != 1 || successors[0].Repository != location {
+		t.Errorf("successors = %+v with error %v, expected one in %s", successors, err, location)
+	}
+}
+
 func TestClusterRefusesARepositoryThatHasAbandonedIt(t *testing.T) {
 	t.Parallel()
 	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}

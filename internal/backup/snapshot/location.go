@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -137,7 +138,7 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 	// location may lack a statement that is decided or published during the check.
 	var previous *catalog.Catalog
 	for range maxMoveTryCount {
-		checked := c.getCatalog()
+		checked, former := c.getCatalog(), c.system.GetTopology()
 		hasSequence, err := c.canContinueSequence(ctx, location, &checked, previous)
 		if err := cmp.Or(err, fault.Inject("snapshot.move.checked")); err != nil {
 			return err
@@ -149,12 +150,23 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 			}
 			return c.manager.SetRepository(now, location, hasSequence), nil
 		})
+		if err == nil {
+			c.recordSuccessor(ctx, former, location)
+		}
 		if !errors.Is(err, errSequenceAdvanced) {
 			return err
 		}
 		previous = &checked
 	}
 	return admin.Errorf(admin.ErrUnavailable, "%v", errSequenceAdvanced)
+}
+
+// recordSuccessor leads earlier disks from the repository of former to location, before the move is acknowledged.
+func (c *coordinator) recordSuccessor(ctx context.Context, former *topology.Topology, location string) {
+	if client := &c.system.Node.Witness; location != former.RepositoryURL && client.IsOwner(former) {
+		successor := witness.Successor{Repository: location, Scope: witness.GetScope(former), TopologyVersion: former.Version + 1}
+		_ = client.GetStore(former).WriteSuccessor(ctx, successor) // That repository may be lost. lease.Grantor repeats the write.
+	}
 }
 
 // checkNotAbandoned refuses a location whose fence would stop all nodes of the cluster.

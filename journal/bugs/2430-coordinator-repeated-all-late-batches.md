@@ -11,6 +11,6 @@ node. A slow repository makes every node late, so nearly finished reads were thr
 **Fix.** A late node continues, and the first of its result and the coordinator's counts. A node that answers first gets further batches. The coordinator repeats two batches at a time.
 The same case now checks everything in two runs and 366 MB in the third. It still takes 9 s, because some nodes need three reads in sequence.
 
-**Tests.** `TestBatchHasTheFirstResultOfItsNodeAndTheCoordinator` and `TestCoordinatorRepeatsFewBatchesWhenAllNodesAreLate`.
+**Tests.** `TestBatchHasTheFirstResultOfItsNodeAndTheCoordinator`, `TestCoordinatorRepeatsFewBatchesWhenAllNodesAreLate`, and for their caller `TestPieceCheckerTakesTheAnswerOfALateNode`.
 
 **Cost.** If more than two nodes freeze or fail during a check, their batches wait for each other. It has not been repeated on 400 servers.

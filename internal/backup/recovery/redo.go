@@ -21,6 +21,9 @@ import (
 // maxRedoCallCount bounds the concurrent calls of a redo, and so the memory of their messages.
 const maxRedoCallCount = 32
 
+// maxLeaderCallCount of them may go to one node.
+const maxLeaderCallCount = 8
+
 // maxRedoneCopyCount is the number of lost parts beyond which each shard gets only its own writes of a large write set.
 const maxRedoneCopyCount = 3
 
@@ -89,7 +92,8 @@ func (r *redoRun) completeTransactions(ctx context.Context) error {
 	return err
 }
 
-// visitShards calls visit for each of shards, concurrently for those of different leaders.
+// visitShards calls visit for each of shards, concurrently. The leaders share maxRedoCallCount, and the concurrent
+// commands of one leader share its syncs.
 func (r *redoRun) visitShards(ctx context.Context, shards []base.ShardID, visit func(context.Context, base.ShardID) error) error {
 	shardsByNode := make(map[base.NodeID][]base.ShardID)
 	for _, shard := range shards {
@@ -98,14 +102,17 @@ func (r *redoRun) visitShards(ctx context.Context, shards []base.ShardID, visit 
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxRedoCallCount)
 	for _, nodeShards := range shardsByNode {
-		calls.Go(func() error {
-			for _, shard := range nodeShards {
-				if err := visit(ctx, shard); err != nil {
-					return fmt.Errorf("complete the partial transactions: shard %d: %w", shard, err)
+		callCount := min(max(1, maxRedoCallCount/len(shardsByNode)), maxLeaderCallCount)
+		for part := range slices.Chunk(nodeShards, (len(nodeShards)+callCount-1)/callCount) {
+			calls.Go(func() error {
+				for _, shard := range part {
+					if err := visit(ctx, shard); err != nil {
+						return fmt.Errorf("complete the partial transactions: shard %d: %w", shard, err)
+					}
 				}
-			}
-			return nil
-		})
+				return nil
+			})
+		}
 	}
 	return calls.Wait()
 }

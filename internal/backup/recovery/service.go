@@ -45,6 +45,9 @@ const (
 	maxSearchTryCount = 3
 	// decisionTimeout is how long a report waits for the recovered shards' pending transactions.
 	decisionTimeout = 15 * time.Second
+	// commandTimeout bounds a command of a redo or a check. One unknown outcome repeats all of them, and a slow disk
+	// exceeds multiraft.DecisionTimeout each time.
+	commandTimeout = 15 * time.Second
 	// restoreEndTimeout is how long a recovery waits for a restore to end, as one does after the system group is re-formed.
 	restoreEndTimeout = 5 * time.Second
 )
@@ -177,7 +180,7 @@ func (s *Service) executeCommand(group base.GroupID, command []byte) (kv.Result,
 		return kv.Result{}, multiraft.ErrNotLeader
 	}
 	kv.SetActionsTime(command, timeMillis)
-	return s.Store.Execute(group, command)
+	return s.Store.ExecuteWithTimeout(group, command, commandTimeout)
 }
 
 // listLeaders has 0 for each shard without a leader.

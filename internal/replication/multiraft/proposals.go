@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,11 +32,36 @@ type proposedEntry struct {
 	index, term uint64
 	byteCount   int64
 	proposeTime time.Duration
-	// deadline is DecisionTimeout after the submission of its oldest proposal.
-	deadline  time.Duration
-	proposals []*Proposal
+	// deadline is timeout after the submission of its oldest proposal.
+	deadline, timeout time.Duration
+	proposals         []*Proposal
 	// isDecided is set by whichever comes first: the apply task, or the Core with an error.
 	isDecided atomic.Bool
+}
+
+// timedCompleter is the result of WithDecisionTimeout.
+type timedCompleter struct {
+	Completer
+	timeout time.Duration
+}
+
+// WithDecisionTimeout returns a Proposal.Done with which timeout, which must be longer, replaces DecisionTimeout. It has no
+// effect if the proposal shares its entry with one that has the default.
+func WithDecisionTimeout(done Completer, timeout time.Duration) Completer {
+	return timedCompleter{done, timeout}
+}
+
+// computeDecisionTimeout returns the shortest timeout of proposals.
+func computeDecisionTimeout(proposals []*Proposal) time.Duration {
+	timeout := time.Duration(math.MaxInt64)
+	for _, proposal := range proposals {
+		timed, isTimed := proposal.Done.(timedCompleter)
+		if !isTimed {
+			return DecisionTimeout
+		}
+		timeout = min(timeout, timed.timeout)
+	}
+	return timeout
 }
 
 func (q *proposalQueue) hasUndecidedProposal() bool {
@@ -196,9 +222,10 @@ func (q *proposalQueue) proposeEntry() bool {
 	q.lastProposedTerm = entries[0].Term
 	q.markDirty()
 	q.pruneDecided()
+	timeout := computeDecisionTimeout(proposals)
 	q.proposed = append(q.proposed, &proposedEntry{
 		index: entries[0].Index, term: entries[0].Term, byteCount: int64(len(data)),
-		proposeTime: q.core.now, deadline: q.queued[0].submitTime + DecisionTimeout, proposals: proposals,
+		proposeTime: q.core.now, deadline: q.queued[0].submitTime + timeout, timeout: timeout, proposals: proposals,
 	})
 	q.queued = slices.Delete(q.queued, 0, count)
 	q.addUncommitted(int64(len(data)))
@@ -262,6 +289,9 @@ func (q *proposalQueue) expireProposals() {
 		if remaining := entry.deadline - q.core.now; remaining >= waitInterval {
 			if remaining < 2*tickInterval {
 				q.core.scheduleWait(remaining) // The next tick could be too late.
+			}
+			if entry.timeout > DecisionTimeout {
+				continue // A later entry can have an earlier deadline.
 			}
 			break
 		}

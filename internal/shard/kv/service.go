@@ -227,6 +227,16 @@ func (s *Service) Execute(group base.GroupID, command []byte) (result Result, er
 	return result, err
 }
 
+// ExecuteWithTimeout is Execute with a timeout above multiraft.DecisionTimeout, for a command that no client waits for.
+func (s *Service) ExecuteWithTimeout(group base.GroupID, command []byte, timeout time.Duration) (Result, error) {
+	done := make(chan struct{})
+	proposal := &multiraft.Proposal{Group: group, Command: SetCommandVersion(command), IsEssential: true}
+	proposal.Done = multiraft.WithDecisionTimeout(multiraft.CompleterFunc(func() { close(done) }), timeout)
+	s.host.Propose(proposal)
+	<-done
+	return takeResult(proposal)
+}
+
 // proposeAndIgnore is for commands whose loss is harmless or repaired by a retry.
 func (s *Service) proposeAndIgnore(group base.GroupID, command []byte) {
 	s.Propose(group, command, true, func(Result, error) {})

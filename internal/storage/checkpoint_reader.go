@@ -117,14 +117,19 @@ func (c CheckpointReplica) Get(key []byte) (value []byte, isFound bool, err erro
 
 // Scan is that of Reader, except that visit must not read.
 func (c CheckpointReplica) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return c.scanSection(sectionRecords, lower, upper, visit)
+	return c.scanSection(sectionRecords, lower, upper, false, visit)
+}
+
+// ScanReverse is that of Reader, except that visit must not read.
+func (c CheckpointReplica) ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return c.scanSection(sectionRecords, lower, upper, true, visit)
 }
 
 // ListDueKeys returns at least the key of each record that expires at or before clockMillis, in any order.
 // If the list would take more than maxBytes of memory, it is empty and isComplete is false.
 func (c CheckpointReplica) ListDueKeys(clockMillis, maxBytes int64) (keys [][]byte, isComplete bool, err error) {
 	const keyOverheadBytes = 64 // A slice header in a growing list, and the rounding of an allocation.
-	err = c.scanSection(sectionExpiry, nil, nil, func(entry, _ []byte) bool {
+	err = c.scanSection(sectionExpiry, nil, nil, false, func(entry, _ []byte) bool {
 		isDue := decodeExpiryTime(entry) <= clockMillis
 		if isDue {
 			keys, maxBytes = append(keys, bytes.Clone(entry[expiryTimeBytes:])), maxBytes-int64(len(entry))-keyOverheadBytes
@@ -137,7 +142,7 @@ func (c CheckpointReplica) ListDueKeys(clockMillis, maxBytes int64) (keys [][]by
 	return keys, true, err
 }
 
-func (c CheckpointReplica) scanSection(section byte, lower, upper []byte, visit func(key, value []byte) bool) error {
+func (c CheckpointReplica) scanSection(section byte, lower, upper []byte, isReverse bool, visit func(key, value []byte) bool) error {
 	return c.reader.useDatabase(func(database *pebble.DB) error {
 		var bounds pebble.IterOptions
 		bounds.LowerBound, bounds.UpperBound = c.space.encodeBounds(section, lower, upper)
@@ -145,7 +150,11 @@ func (c CheckpointReplica) scanSection(section byte, lower, upper []byte, visit 
 		if err != nil {
 			return err
 		}
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		seekFirst, advance := iterator.First, iterator.Next
+		if isReverse {
+			seekFirst, advance = iterator.Last, iterator.Prev
+		}
+		for isValid := seekFirst(); isValid; isValid = advance() {
 			var value []byte
 			if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[prefixBytes:], value) {
 				break

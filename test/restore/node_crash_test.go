@@ -21,21 +21,30 @@ import (
 // crashes before it keeps that replica, and restarts with replayFault. It returns once the kept data has been released.
 func crashAtSwitch(t *testing.T, replayFault fault.Point) (testCluster, restore.Salvage) {
 	cluster, emptyID, basePath := startWithLargeBase(t, devcluster.Options{NodeCount: 1, ShardCount: 1, ReplicaCount: 1})
-	node := cluster.Nodes()[0]
-	cluster.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "0")
-	waitUntilStaged := cluster.blockAt(node, fault.Point{Name: "restore.coordinator." + string(restore.StateFencing)})
-	operation := cluster.startRestore(emptyID)
+	return cluster, cluster.waitForRelease(cluster.restartAtSwitch(emptyID, basePath, replayFault).ID).Salvage
+}
+
+// restartAtSwitch is crashAtSwitch up to the restart, for the results of startWithLargeBase.
+func (c testCluster) restartAtSwitch(emptyID, basePath string, replayFault fault.Point) restore.Operation {
+	node := c.Nodes()[0]
+	c.MustRunAdmin("snapshot", "settings", "--checkpoint-window", "0")
+	// A running node applies that setting up to 2 s later, and the flush of a checkpoint would leave nothing to replay.
+	c.Must(node.Terminate())
+	c.Must(node.Start())
+	c.expectLargeValues(16)
+	waitUntilStaged := c.blockAt(node, fault.Point{Name: "restore.coordinator." + string(restore.StateFencing)})
+	operation := c.startRestore(emptyID)
 	waitUntilStaged()
-	cluster.writeKeys(liveValue) // Staging has flushed the earlier writes.
-	cluster.blockAt(node, fault.Point{Name: "restore.member.keep"}, fault.Point{Name: snapshot.PointVerification, Action: fault.ActionFail})()
+	c.writeKeys(liveValue) // Staging has flushed the earlier writes.
+	c.blockAt(node, fault.Point{Name: "restore.member.keep"}, fault.Point{Name: snapshot.PointVerification, Action: fault.ActionFail})()
 	node.Kill()
 	flipBit(basePath)
 	replayFault.Name = "multiraft.replay"
 	plan, err := json.Marshal(fault.Plan{Points: []fault.Point{replayFault}})
-	cluster.Must(err)
+	c.Must(err)
 	node.Environment = append(slices.Clone(node.Environment), fault.PlanVariable+"="+string(plan))
-	cluster.Must(node.Start())
-	return cluster, cluster.waitForRelease(operation.ID).Salvage
+	c.Must(node.Start())
+	return operation
 }
 
 func TestReplacedReplicaIsKeptOnlyAfterTheReplayOfItsLog(t *testing.T) {

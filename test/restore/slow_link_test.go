@@ -39,11 +39,12 @@ func (b limitedBody) Read(buffer []byte) (int, error) {
 
 // startBehindLink returns a node that takes no cut by itself, and the limits of its link to S3 in bytes per second.
 func startBehindLink(t *testing.T) (cluster testCluster, uploadLimiter, downloadLimiter *rate.Limiter) {
-	return startBehindFailingLink(t, func(*http.Request) bool { return false })
+	return startBehindFailingLink(t, 1, func(*http.Request) bool { return false })
 }
 
 // startBehindFailingLink is startBehindLink, but the requests for which isRefused is true get the status 503.
-func startBehindFailingLink(t *testing.T, isRefused func(*http.Request) bool) (cluster testCluster, uploadLimiter, downloadLimiter *rate.Limiter) {
+// Each of nodeCount nodes has the only replica of one shard.
+func startBehindFailingLink(t *testing.T, nodeCount int, isRefused func(*http.Request) bool) (cluster testCluster, uploadLimiter, downloadLimiter *rate.Limiter) {
 	t.Parallel()
 	target, err := url.Parse(s3test.Start(t).Endpoint)
 	if err != nil {
@@ -65,7 +66,7 @@ func startBehindFailingLink(t *testing.T, isRefused func(*http.Request) bool) (c
 	}))
 	t.Cleanup(server.Close)
 	cluster = testCluster{clustertest.Start(t, devcluster.Options{
-		NodeCount: 1, ShardCount: 1, MemoryBytes: 2 << 30,
+		NodeCount: nodeCount, ShardCount: nodeCount, ReplicaCount: 1, MemoryBytes: 2 << 30,
 		Repository: s3test.FormatURL(server.URL, s3test.Bucket, "link"), Environment: s3test.GetEnvironment(s3test.Administrator),
 	}), t}
 	cluster.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
@@ -93,10 +94,19 @@ func TestSafetySnapshotCompletesOverASlowUplink(t *testing.T) {
 
 // The driver repeats an upload for a minute, and clients are refused until the restore gives up.
 func TestUploadsThatFailSlowlyEndTheFenceAfter30Seconds(t *testing.T) {
+	expectBoundedResends(t, 1, "the safety snapshot failed")
+}
+
+func TestUploadsOfASalvageCopyThatFailSlowlyEndTheFenceAfter30Seconds(t *testing.T) {
+	expectBoundedResends(t, 3, "the salvage copy failed")
+}
+
+// expectBoundedResends fails each large upload of a restore. If nodeCount exceeds 1, one shard is lost before.
+func expectBoundedResends(t *testing.T, nodeCount int, expectedError string) {
 	const failureDelay, maxResendDuration = 3 * time.Second, 35 * time.Second
 	var mutex sync.Mutex
 	var uploadTimes []time.Time
-	cluster, _, _ := startBehindFailingLink(t, func(request *http.Request) bool {
+	cluster, _, _ := startBehindFailingLink(t, nodeCount, func(request *http.Request) bool {
 		if request.Method != http.MethodPut || request.ContentLength < 512<<10 {
 			return false
 		}
@@ -108,9 +118,12 @@ func TestUploadsThatFailSlowlyEndTheFenceAfter30Seconds(t *testing.T) {
 		return true
 	})
 	emptyID := cluster.MustCreateSnapshot().ID
-	cluster.writeLargeValues(1)
-	if _, err := cluster.RunAdmin(t.Context(), "restore", emptyID, "--replace", "--yes"); err == nil || !strings.Contains(err.Error(), "the safety snapshot failed") {
-		t.Fatalf("error = %v, expected a failed safety snapshot", err)
+	cluster.writeLargeValues(nodeCount)
+	if nodeCount > 1 {
+		cluster.listOtherNodes(cluster.FindCoordinator())[0].Kill()
+	}
+	if _, err := cluster.RunAdmin(t.Context(), "restore", emptyID, "--replace", "--yes"); err == nil || !strings.Contains(err.Error(), expectedError) {
+		t.Fatalf("error = %v, expected %q", err, expectedError)
 	}
 	mutex.Lock()
 	defer mutex.Unlock()

@@ -3,7 +3,9 @@ package export
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -49,6 +51,9 @@ func openCheckpointReplica(replica storage.CheckpointReplica) base.Source {
 			visitErr = visit(base.Record{Key: key, Value: value})
 			return visitErr == nil && ctx.Err() == nil
 		})
+		if errors.Is(err, syscall.EIO) { // An EIO of the repository is in visitErr.
+			err = fmt.Errorf("%w: %w", storage.ErrUnreadable, err)
+		}
 		return cmp.Or(visitErr, err, ctx.Err())
 	}
 }

@@ -26,7 +26,7 @@ import (
 // DumpDirectoryName is the subdirectory of a data directory that has the keys of erased damaged replicas.
 const DumpDirectoryName = "damaged"
 
-// replacedDirectoryName is the one that has the keys of replicas that a restore replaced while their shard was unavailable.
+// replacedDirectoryName is the one that has the keys of replicas that a restore replaced, and that the repository may lack.
 const replacedDirectoryName = "replaced"
 
 func isDamage(err error) bool { return errors.Is(err, base.ErrCorrupt) || errors.Is(err, syscall.EIO) }
@@ -93,44 +93,61 @@ func (d *damagedState) addRetainedChanges(ctx context.Context, engine *storage.E
 
 // writeValues writes each readable key of the slots [start, end) once, in no particular order.
 func (d *damagedState) writeValues(ctx context.Context, start, end base.Slot, lines *bufio.Writer) error {
-	writeRecord := func(recordKey, data []byte) {
-		_, kind, key, err := record.ParseKey(recordKey)
-		if err != nil || kind != record.KindValue {
-			return
-		}
-		if value, err := record.DecodeValue(data); err == nil {
-			entry := contents.Entry{Key: key, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
-			_, _ = lines.Write(append(entry.AppendJSON(lines.AvailableBuffer()), '\n')) // Flush returns the error.
-		}
-	}
 	for _, key := range slices.Sorted(maps.Keys(d.recentKeys)) {
 		data, isFound, err := d.Get([]byte(key))
 		if err != nil {
 			return err
 		}
 		if isFound && !d.unreadableKeys[key] {
-			writeRecord([]byte(key), data)
+			writeValueLine(lines, []byte(key), data)
 		}
 	}
+	err := scanReadableValues(ctx, d.Batch, start, end, func(key, data []byte) {
+		if !d.recentKeys[string(key)] {
+			writeValueLine(lines, key, data)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(ignoreDamage(contents.DumpPendingWrites(d, d.Get, start, lines)), lines.Flush())
+}
+
+func writeValueLine(lines *bufio.Writer, recordKey, data []byte) {
+	_, kind, key, err := record.ParseKey(recordKey)
+	if err != nil || kind != record.KindValue {
+		return
+	}
+	if value, err := record.DecodeValue(data); err == nil {
+		entry := contents.Entry{Key: key, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
+		_, _ = lines.Write(append(entry.AppendJSON(lines.AvailableBuffer()), '\n')) // Flush returns the error.
+	}
+}
+
+type reversibleScanner interface {
+	record.Scanner
+	ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// scanReadableValues visits the values of each of the slots [start, end) up to its first damaged block and after its last one.
+func scanReadableValues(ctx context.Context, records reversibleScanner, start, end base.Slot, visitValue func(key, data []byte)) error {
 	for slot := start; slot < end; slot++ {
 		lower, upper := record.AppendKey(nil, slot, record.KindValue, nil), record.AppendKey(nil, slot, record.KindValue+1, nil)
 		nextKey := slices.Clone(lower)
 		visit := func(key, data []byte) bool {
 			nextKey = append(append(nextKey[:0], key...), 0)
-			if !d.recentKeys[string(key)] {
-				writeRecord(key, data)
-			}
+			visitValue(key, data)
 			return true
 		}
-		err := d.Batch.Scan(lower, upper, visit)
+		err := records.Scan(lower, upper, visit)
 		if isDamage(err) {
-			err = d.ScanReverse(slices.Clone(nextKey), upper, visit)
+			err = records.ScanReverse(slices.Clone(nextKey), upper, visit)
 		}
 		if err := cmp.Or(ignoreDamage(err), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return errors.Join(ignoreDamage(contents.DumpPendingWrites(d, d.Get, start, lines)), lines.Flush())
+	return nil
 }
 
 // openDamagedState returns the state of the halted replica of task after the entries of task.
@@ -162,15 +179,19 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 }
 
 func (s *Service) dumpHaltedReplica(ctx context.Context, task *multiraft.ApplyTask, replica base.ReplicaID) error {
-	group, id := task.Group, dumpID{task.Group, replica}
+	group := task.Group
 	state, err := s.openDamagedState(ctx, task)
 	if err != nil {
 		return err
 	}
 	start, end := base.GetSlotRange(group.Shard(), s.getShardCount())
-	writeDump, extension, err := s.dumps.selectEncoding(id, s.Engine.MeasureDiskSpace(), s.getShardCount(), func(output io.Writer) error {
-		return state.writeValues(ctx, start, end, bufio.NewWriter(output))
-	})
+	return s.writeDumpFile(dumpID{group, replica}, func(output io.Writer) error { return state.writeValues(ctx, start, end, bufio.NewWriter(output)) })
+}
+
+// writeDumpFile durably stores the output of writeLines, which it calls several times. The caller holds s.dumps.mutex.
+func (s *Service) writeDumpFile(id dumpID, writeLines func(io.Writer) error) error {
+	group, replica := id.group, id.replica
+	writeDump, extension, err := s.dumps.selectEncoding(id, s.Engine.MeasureDiskSpace(), s.getShardCount(), writeLines)
 	if err := cmp.Or(err, s.dumps.obtainSpace(id, s.Engine)); err != nil {
 		return err
 	}

@@ -123,6 +123,7 @@ func Register(config Config) *Service {
 	system.HandleFromMember(s.Transport, shareMethod, s.handleShareRequest)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Restores.SetAbortedIntentFinder(s.findAbortedIntents)
+	s.Restores.SetKeptReplicaDumper(s.dumpKeptReplica)
 	s.isCheckRequested.Store(s.IsRestarted)
 	s.Member.SetFinalizeHandler(recordChecksumStart)
 	s.Snapshots.SetCutObserver(s.observeCut)

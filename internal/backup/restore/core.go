@@ -34,7 +34,8 @@ func (c *Core) GetCoordinator(term Term) *Coordinator {
 	if c.coordinator != nil && c.coordinator.term == term {
 		return c.coordinator
 	}
-	coordinator := &Coordinator{Environment: c.Environment, term: term, updatePermit: make(chan struct{}, 1), unreadCopies: map[base.Generation]writtenCopy{}}
+	coordinator := &Coordinator{Environment: c.Environment, term: term, updatePermit: make(chan struct{}, 1),
+		unreadCopies: map[base.Generation]writtenCopy{}, intactCopies: map[base.Generation]writtenCopy{}}
 	coordinator.updatePermit <- struct{}{}
 	if c.coordinator == nil || term.GetTerm() > c.coordinator.term.GetTerm() {
 		c.coordinator = coordinator

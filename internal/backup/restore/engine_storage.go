@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -87,9 +88,16 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 	if err := fault.Inject("restore.member.salvage"); err != nil {
 		return nil, err
 	}
+	if request.SavesLocally {
+		return nil, s.saveKeptReplicas(ctx, request)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the export made no progress for %v", stallTimeout)) })
+	isKept, timeout := request.Generation < s.Member.GetTopology().Generation, stallTimeout
+	if !isKept { // Clients are refused for as long as the export reports progress.
+		ctx, timeout = driver.WithResendProgressLimit(ctx, salvageResendTimeout), salvageExportTimeout
+	}
+	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the export made no progress for %v", timeout)) })
 	defer stallTimer.Stop()
 	destination, err := repository.Open(ctx, request.Repository, s.Keys.WithoutKeys())
 	if err != nil {
@@ -98,16 +106,17 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 	defer func() { _ = destination.Close() }()
 	exportRequest := export.Request{
 		Repository: destination, SnapshotID: request.SnapshotID, Node: s.Member.GetID(), Generation: request.Generation,
-		Recipients: request.Recipients, OnProgress: func(int) { stallTimer.Reset(stallTimeout) },
+		Recipients: request.Recipients, OnProgress: func(int) { stallTimer.Reset(timeout) },
 	}
 	for _, source := range request.Sources {
 		exportRequest.Ranges = append(exportRequest.Ranges, export.Range{Shard: source.Shard})
 	}
-	exportSources := s.exportLiveReplicas
-	if request.Generation < s.Member.GetTopology().Generation {
-		exportSources = s.exportKeptReplicas
+	var results []export.Result
+	if isKept {
+		results, err = s.exportKeptReplicas(ctx, exportRequest, request.Sources)
+	} else {
+		results, err = s.exportLiveReplicas(ctx, exportRequest, request.Sources, stallTimer)
 	}
-	results, err := exportSources(ctx, exportRequest, request.Sources)
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -119,7 +128,7 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 }
 
 // exportLiveReplicas is export.WriteRanges for sources. It first reads those that are no leaders.
-func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Request, sources []ReplicaState) (_ []export.Result, err error) {
+func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Request, sources []ReplicaState, stallTimer *time.Timer) (_ []export.Result, err error) {
 	var groups []base.GroupID
 	for _, source := range sources {
 		groups = append(groups, base.NewGroupID(request.Generation, source.Shard))
@@ -140,6 +149,7 @@ func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Re
 			return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
 		}
 	}
+	stallTimer.Reset(stallTimeout) // The search reports no progress.
 	if request.IsAborted, err = s.selectAbortedIntents(ctx, request, sources); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 // A safety snapshot builds on objects that may not have been read for a day. So each node keeps the files of its replaced
-// replicas until the coordinator has had that snapshot read in full. If it is damaged, they become a salvage copy.
+// replicas until the coordinator has had that snapshot read in full. If it is damaged, they become a salvage copy,
+// and the nodes save what is readable of the shards that this copy does not have whole.
 
 const (
 	// keptGenerationsKey holds a list of KeptGeneration, oldest first. It needs base.FeatureRestoreChecks.
@@ -92,26 +93,60 @@ func (c *Coordinator) verifySafetySnapshot(ctx context.Context, kept KeptGenerat
 	if running := state.getRunning(); err != nil || running != nil && running.ID == kept.OperationID {
 		return err
 	}
-	var salvage Salvage
 	verifyErr := c.Snapshots.VerifySafetySnapshot(ctx, kept.SnapshotID, 0)
 	if repository.IsDamage(verifyErr) {
-		c.Logger.Error("a safety snapshot is damaged, so the replaced data is uploaded again", "restore", kept.OperationID, "snapshot", kept.SnapshotID, "error", verifyErr)
+		c.Logger.Error("a safety snapshot is damaged, so the replaced data is saved again", "restore", kept.OperationID, "snapshot", kept.SnapshotID, "error", verifyErr)
 		operation := cmp.Or(state.findOperation(kept.OperationID), &Operation{ID: kept.OperationID})
-		if salvage, err = c.salvageKeptReplicas(ctx, *operation, kept.Generation, copyCount); err != nil {
-			return fmt.Errorf("copy the data of the damaged safety snapshot %s: %w", kept.SnapshotID, err)
+		if err := c.saveKeptGeneration(ctx, *operation, kept.Generation, copyCount); err != nil {
+			return fmt.Errorf("save the data of the damaged safety snapshot %s, or give it up with `snapshot delete %[1]s`: %w", kept.SnapshotID, err)
 		}
-		c.Logger.Warn("a salvage copy has the replaced data", "restore", kept.OperationID, "repository", salvage.Repository,
-			"stale_shard_count", salvage.StaleShardCount, "missing_shard_count", salvage.MissingShardCount)
 	} else if verifyErr != nil {
 		return fmt.Errorf("read the safety snapshot %s: %w", kept.SnapshotID, verifyErr)
 	}
+	delete(c.intactCopies, kept.Generation)
 	return c.updateState(func(change *stateChange) error {
 		change.kept = slices.DeleteFunc(change.kept, func(other KeptGeneration) bool { return other == kept })
 		if operation := change.findOperation(kept.OperationID); operation != nil {
-			operation.KeepsReplacedData, operation.Salvage = false, salvage
+			operation.KeepsReplacedData = false
 		}
 		return nil
 	})
+}
+
+// saveKeptGeneration returns nil once each shard of generation is whole in a verified salvage copy, or every node has
+// saved what it can read of that shard. A repetition writes no further copy.
+func (c *Coordinator) saveKeptGeneration(ctx context.Context, operation Operation, generation base.Generation, copyCount *int) (err error) {
+	current, written := c.term.GetTopology(), c.intactCopies[generation]
+	if written.snapshotID == "" || written.repositoryURL != current.RepositoryURL {
+		if written, err = c.salvageKeptReplicas(ctx, operation, generation, copyCount); err != nil {
+			return err
+		}
+		c.intactCopies[generation] = written
+		c.Logger.Warn("a salvage copy has the replaced data", "restore", operation.ID, "repository", written.Repository,
+			"stale_shard_count", written.StaleShardCount, "missing_shard_count", written.MissingShardCount)
+	}
+	if operation.Salvage != written.Salvage {
+		err = c.updateState(func(change *stateChange) error {
+			if stored := change.findOperation(operation.ID); stored != nil {
+				stored.Salvage = written.Salvage
+			}
+			return nil
+		})
+	}
+	if err != nil || len(written.incompleteSources) == 0 {
+		return err
+	}
+	// The failure of one node must not cancel the others, whose files may be all that the operator gets.
+	var mutex sync.Mutex
+	request := SalvageRequest{Generation: generation, SavesLocally: true}
+	_ = runForEach(ctx, c, c.term.GetTopology().Nodes, func(ctx context.Context, node *topology.Node) error {
+		_, nodeErr := c.exportShards(ctx, request, map[base.NodeID][]ReplicaState{node.ID: written.incompleteSources})
+		mutex.Lock()
+		defer mutex.Unlock()
+		err = cmp.Or(err, nodeErr)
+		return nil
+	})
+	return cmp.Or(err, ctx.Err())
 }
 
 // findOperation returns nil if id has left the history.
@@ -123,7 +158,7 @@ func (s *storedState) findOperation(id uint64) *Operation {
 }
 
 // salvageKeptReplicas copies the most recent readable replica of each shard of a kept generation.
-func (c *Coordinator) salvageKeptReplicas(ctx context.Context, operation Operation, generation base.Generation, copyCount *int) (salvage Salvage, err error) {
+func (c *Coordinator) salvageKeptReplicas(ctx context.Context, operation Operation, generation base.Generation, copyCount *int) (salvage writtenCopy, err error) {
 	planned := storedPlacement{ReplacedGeneration: generation, Layout: topology.Layout{Shards: make([][]base.NodeID, c.term.GetTopology().GetShardCount())}}
 	var unreadable []ReplicaState
 	for isRepeated := true; isRepeated; *copyCount++ {

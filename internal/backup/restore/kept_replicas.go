@@ -80,7 +80,44 @@ func (s engineStorage) exportKeptReplicas(ctx context.Context, request export.Re
 		return err
 	})
 	if (errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable)) && len(results) < len(sources) {
+		s.Logger.Warn("a kept replica is unreadable", "group", base.NewGroupID(request.Generation, sources[len(results)].Shard).String(), "error", err.Error())
 		err = fmt.Errorf("%w: %w", newUnreadableReplicaError(sources[len(results)]), err)
 	}
 	return results, err
+}
+
+// KeptReplicaDumper durably saves the keys of replica outside its damaged blocks. It fails if a later call may save more.
+type KeptReplicaDumper func(ctx context.Context, group base.GroupID, replica storage.CheckpointReplica) error
+
+// SetKeptReplicaDumper sets the function that saveKeptReplicas calls. Call it before Member.Start.
+func (s *Service) SetKeptReplicaDumper(dump KeptReplicaDumper) { s.dumpKeptReplica = dump }
+
+// saveKeptReplicas returns nil once this node has nothing unsaved of the shards of request.Sources, which a salvage copy does
+// not have whole.
+func (s engineStorage) saveKeptReplicas(ctx context.Context, request SalvageRequest) error {
+	if generation := s.Member.GetTopology().Generation; generation <= request.Generation {
+		return fmt.Errorf("it has generation %d, expected more than %d", generation, request.Generation)
+	}
+	var saveErr error
+	for _, source := range request.Sources {
+		// Its log can have writes that the kept files lack. The node saves those before the erasure; see system.MustSaveReplica.
+		if _, exists := s.Host.GetStatus(base.NewGroupID(request.Generation, source.Shard)); exists {
+			saveErr = fmt.Errorf("the replaced replica of shard %d is not saved and erased yet", source.Shard)
+		}
+	}
+	err := s.Engine.ReadKeptGeneration(request.Generation, func(reader *storage.CheckpointReader) error {
+		for _, source := range request.Sources {
+			if _, isKept := reader.Shards[source.Shard]; !isKept || source.Node == s.Member.GetID() {
+				continue
+			}
+			if err := s.dumpKeptReplica(ctx, base.NewGroupID(request.Generation, source.Shard), reader.GetReplica(source.Shard)); err != nil {
+				saveErr = fmt.Errorf("save the kept replica of shard %d: %w", source.Shard, err)
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, storage.ErrNotKept) {
+		return saveErr
+	}
+	return errors.Join(err, saveErr)
 }

@@ -22,6 +22,10 @@ const (
 	maxDamagedCopyCount = 3
 	// salvageReadTimeout is how long the read of a salvage copy may make no progress.
 	salvageReadTimeout = 15 * time.Second
+	// salvageExportTimeout is the same for its export behind a fence. The resends of a failing upload are progress until it
+	// has waited salvageResendTimeout. That is less than for a safety snapshot, because the wait for cut-off nodes adds to the fence.
+	salvageExportTimeout = 15 * time.Second
+	salvageResendTimeout = 10 * time.Second
 )
 
 // errDamagedCopy means that a salvage copy was not read back intact.
@@ -31,6 +35,8 @@ var errDamagedCopy = errors.New("the copy is damaged")
 type writtenCopy struct {
 	Salvage
 	snapshotID, repositoryURL string
+	// incompleteSources has the source of each stale or missing shard. The Node of a missing one is 0.
+	incompleteSources []ReplicaState
 }
 
 // ReplicaState describes a replica that a salvage copy could read.
@@ -51,6 +57,8 @@ type SalvageRequest struct {
 	Recipients []string
 	// Sources describes the replicas as they were selected.
 	Sources []ReplicaState
+	// SavesLocally asks for saveKeptReplicas instead of an export. Only a kept generation has it, so it needs base.FeatureRestoreChecks.
+	SavesLocally bool `json:",omitempty"`
 }
 
 // newUnreadableReplicaError returns an error that errors.Is finds in the result of a call, for this replica only.
@@ -73,8 +81,9 @@ func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operatio
 		planned.UnavailableShards = unfenced
 		for isRepeated := true; isRepeated; c.salvageCopyCount++ {
 			knownCount := len(unreadable)
-			salvage, err = c.salvageShards(ctx, operation, planned, c.salvageCopyCount, &unreadable)
-			isRepeated = len(unreadable) > knownCount
+			var written writtenCopy
+			written, err = c.salvageShards(ctx, operation, planned, c.salvageCopyCount, &unreadable)
+			salvage, isRepeated = written.Salvage, len(unreadable) > knownCount
 			if errors.Is(err, errDamagedCopy) {
 				c.Logger.Error("a salvage copy is damaged", "restore", operation.ID, "error", err)
 				damagedCount++
@@ -105,30 +114,29 @@ func (c *Coordinator) selectSalvageRecipients(ctx context.Context, plan Plan) ([
 
 // salvageShards is writeSalvageCopy, and reads the copy back. A kept generation does not change, so after a read
 // without a verdict the next call for it repeats only that read.
-func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (_ Salvage, err error) {
+func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (written writtenCopy, err error) {
 	current := c.term.GetTopology()
 	isKept := planned.ReplacedGeneration < current.Generation
-	var written writtenCopy
 	if isKept {
 		written = c.unreadCopies[planned.ReplacedGeneration]
 		delete(c.unreadCopies, planned.ReplacedGeneration)
 	}
 	if written.snapshotID == "" || written.repositoryURL != current.RepositoryURL {
 		if written, err = c.writeSalvageCopy(ctx, operation, planned, copyNumber, unreadable); err != nil {
-			return written.Salvage, err
+			return written, err
 		}
 	}
 	err = c.Snapshots.VerifySalvage(ctx, written.Repository, written.snapshotID, salvageReadTimeout)
 	switch {
 	case err == nil:
-		return written.Salvage, nil
+		return written, nil
 	case repository.IsDamage(err):
 		err = fmt.Errorf("%w: %w", errDamagedCopy, err)
 	case errors.Is(err, repository.ErrEmpty), errors.Is(err, driver.ErrNoDirectory): // Nothing of the copy is left.
 	case isKept:
 		c.unreadCopies[planned.ReplacedGeneration] = written
 	}
-	return written.Salvage, fmt.Errorf("read %s back: %w", written.Repository, err)
+	return written, fmt.Errorf("read %s back: %w", written.Repository, err)
 }
 
 // writeSalvageCopy copies the most recent reachable replica of each replaced shard, other than those in
@@ -156,11 +164,13 @@ func (c *Coordinator) writeSalvageCopy(ctx context.Context, operation Operation,
 		if source.Node == 0 {
 			salvage.MissingShardCount++
 			missingShards = append(missingShards, base.ShardID(index+1))
+			salvage.incompleteSources = append(salvage.incompleteSources, ReplicaState{Shard: base.ShardID(index + 1)})
 			continue
 		}
 		if slices.Contains(planned.UnavailableShards, source.Shard) {
 			salvage.StaleShardCount++
 			source.IsLeader = false // A sole replica still leads after it has halted on damage.
+			salvage.incompleteSources = append(salvage.incompleteSources, source)
 		}
 		sourcesByNode[source.Node] = append(sourcesByNode[source.Node], source)
 	}
@@ -223,7 +233,10 @@ func (c *Coordinator) locateReplicas(ctx context.Context, planned storedPlacemen
 	var mutex sync.Mutex
 	current := c.term.GetTopology()
 	_ = runForEach(ctx, c, current.Nodes, func(ctx context.Context, node *topology.Node) error {
-		isNeeded := slices.ContainsFunc(planned.UnavailableShards, func(shard base.ShardID) bool { return current.GetShard(shard).FindReplica(node.ID) != 0 })
+		isNeeded := slices.ContainsFunc(planned.UnavailableShards, func(shard base.ShardID) bool {
+			// current does not have the placement of a kept generation.
+			return planned.ReplacedGeneration < current.Generation || current.GetShard(shard).FindReplica(node.ID) != 0
+		})
 		// A node that has just returned is still marked as down.
 		if node.IsDown && !isNeeded {
 			return nil
@@ -321,7 +334,7 @@ func (c *Core) describeReplicas(generation base.Generation) (replicas []ReplicaS
 // HandleSalvage exports the replicas of request once each has applied as much as when it was
 // selected. A node that has restarted since then is behind until it has replayed its log.
 func (c *Core) HandleSalvage(ctx context.Context, request SalvageRequest) ([]byte, error) {
-	if request.Generation < c.Member.GetTopology().Generation { // The replicas of a kept generation do not change.
+	if request.SavesLocally || request.Generation < c.Member.GetTopology().Generation { // The replicas of a kept generation do not change.
 		return c.Storage.ExportReplicas(ctx, request)
 	}
 	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {

@@ -73,6 +73,8 @@ type Service struct {
 	core *Core
 	// findAbortedIntents is the argument of SetAbortedIntentFinder.
 	findAbortedIntents AbortedIntentFinder
+	// dumpKeptReplica is the argument of SetKeptReplicaDumper.
+	dumpKeptReplica KeptReplicaDumper
 	// installations is notified after a shard is staged.
 	installations syncutil.Notifier
 	// checkpointSource is that of the current job, or nil.

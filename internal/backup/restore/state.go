@@ -119,6 +119,8 @@ type Coordinator struct {
 	salvageCopyCount int
 	// unreadCopies has the copy of each kept generation whose read has no verdict. Only verifySafetySnapshots uses it.
 	unreadCopies map[base.Generation]writtenCopy
+	// intactCopies has the verified copy of each generation that is still kept. Only verifySafetySnapshots uses it.
+	intactCopies map[base.Generation]writtenCopy
 
 	progressMutex sync.Mutex
 	// progress belongs to the operation progressID.

@@ -1,12 +1,15 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -31,6 +34,46 @@ func TestRestartedShardGetsItsVerdictAcrossADeadLink(t *testing.T) {
 	log, err := os.ReadFile(restarted.LogPath)
 	if c.Must(err); strings.Contains(string(log), "serve before the transaction checksum") {
 		t.Error("the shard has served without a checksum round, although every shard has a leader")
+	}
+}
+
+// The node with the later snapshot is no voter, and does not reach the coordinator.
+func TestVolumeSnapshotsAreCompletedAcrossADeadLink(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	// No round starts before the fault plans are complete.
+	points := []fault.Point{
+		{Name: "recovery.open_without_round", Action: fault.ActionFail},
+		{Name: "recovery_point.member.acquire", Action: fault.ActionFail}, {Name: "recovery.read_sums", Action: fault.ActionFail},
+	}
+	u.startVolumesExcept(u.unrelatedNode, points...)
+	u.Must(u.unrelatedNode.Start())
+	var status health.Status
+	testkit.WaitUntil(t, "a waiting leader for every shard", func() bool {
+		status = getStatus(t, u.Cluster)
+		return status.UncheckedShardCount == status.ShardCount
+	})
+	links := []fault.Link{{Peer: status.Coordinator, DropPercent: 100}}
+	u.SetFaultPlan(u.laterNode, fault.Plan{Points: points, Links: links})
+	for _, node := range []*devcluster.Node{u.FindNode(status.Coordinator), u.laterNode} {
+		waitForLog(t, node, "a node answers others, but not this one")
+	}
+	u.SetFaultPlan(u.laterNode, fault.Plan{Points: points[:1], Links: links})
+	for _, node := range u.Nodes() {
+		if node != u.laterNode {
+			u.SetFaultPoints(node, points[:1]...)
+		}
+	}
+	// A TXN of both keys may need the dead link itself.
+	client := u.NewClient()
+	for _, key := range u.keys {
+		clustertest.WaitUntil(t, func() error {
+			value, err := client.Get(t.Context(), key).Result()
+			if (err == nil || errors.Is(err, redis.Nil)) && value != "1" {
+				t.Fatalf("value of %s = %q, expected 1", key, value)
+			}
+			return err
+		})
 	}
 }
 

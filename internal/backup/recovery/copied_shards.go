@@ -202,7 +202,7 @@ func (s *Service) clearCopyMarker(ctx context.Context) error {
 	})
 	if len(shards) > 0 {
 		if err := s.Member.CallCoordinator(ctx, func(ctx context.Context, node base.NodeID) (err error) {
-			version, err = scheduleMethod.Call(ctx, s.Transport, node, shards)
+			version, err = system.CallAroundDeadLink(ctx, s.Member.Node, node, scheduleMethod, shards)
 			return err
 		}); err != nil {
 			return err

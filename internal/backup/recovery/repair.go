@@ -118,7 +118,7 @@ func (s *Service) sendShares(ctx context.Context, coordinator *cluster.Coordinat
 				if node == 0 {
 					return fmt.Errorf("shard %d has no leader", shards[0])
 				}
-				number, err := shareMethod.Call(ctx, s.Transport, node, shareRequest{request.Generation, shards, request.Total, request.Number})
+				number, err := system.CallAroundDeadLink(ctx, s.Member.Node, node, shareMethod, shareRequest{request.Generation, shards, request.Total, request.Number})
 				mutex.Lock()
 				defer mutex.Unlock()
 				lastNumber = max(lastNumber, number)

@@ -111,16 +111,15 @@ func Register(config Config) *Service {
 	s := &Service{Config: config}
 	s.Keys = s.Snapshots.AddDamageReporter(s.Keys)
 	s.search, s.getEvidenceMillis = suspectSearch{s}, sync.OnceValue(s.readEvidenceMillis)
-	system.HandleFromMember(s.Transport, markerMethod, s.handleMarkerRequest)
-	system.ServeRelay(s.Transport, markerMethod)
-	system.HandleFromMember(s.Transport, scheduleMethod, s.handleScheduleRequest)
-	system.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
-	system.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
-	system.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
-	system.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
-	system.HandleFromMember(s.Transport, uncommittedIDsMethod, s.handleUncommittedIDsRequest)
+	system.HandleWithRelay(s.Transport, markerMethod, s.handleMarkerRequest)
+	system.HandleWithRelay(s.Transport, scheduleMethod, s.handleScheduleRequest)
+	system.HandleWithRelay(s.Transport, searchMethod, s.search.handleSearch)
+	system.HandleWithRelay(s.Transport, lookupMethod, s.search.handleLookup)
+	system.HandleWithRelay(s.Transport, redoMethod, s.search.handleRedo)
+	system.HandleWithRelay(s.Transport, sourceCheckMethod, s.handleSourceCheck)
+	system.HandleWithRelay(s.Transport, uncommittedIDsMethod, s.handleUncommittedIDsRequest)
 	system.HandleFromMember(s.Transport, damageMethod, s.handleDamageReport)
-	system.HandleFromMember(s.Transport, shareMethod, s.handleShareRequest)
+	system.HandleWithRelay(s.Transport, shareMethod, s.handleShareRequest)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Restores.SetAbortedIntentFinder(s.findAbortedIntents)
 	s.Restores.SetKeptReplicaDumper(s.dumpKeptReplica)
@@ -157,15 +156,15 @@ func (s *Service) decideAttempts(home base.GroupID, ids [][]byte) {
 }
 
 func (s *Service) callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error) {
-	return searchMethod.Call(ctx, s.Transport, node, request)
+	return system.CallAroundDeadLink(ctx, s.Member.Node, node, searchMethod, request)
 }
 
 func (s *Service) callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error) {
-	return lookupMethod.Call(ctx, s.Transport, node, request)
+	return system.CallAroundDeadLink(ctx, s.Member.Node, node, lookupMethod, request)
 }
 
 func (s *Service) callRedo(ctx context.Context, node base.NodeID, request redoRequest) (redoResponse, error) {
-	return redoMethod.Call(ctx, s.Transport, node, request)
+	return system.CallAroundDeadLink(ctx, s.Member.Node, node, redoMethod, request)
 }
 
 func (s *Service) getRedoEpoch() uint64 {

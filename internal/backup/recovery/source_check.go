@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -47,7 +48,7 @@ func (s *Service) checkSources(ctx context.Context, plan reform.RecoveryPlan) er
 	for key, ids := range shards {
 		node, request := key.node, sourceCheckRequest{current.RepositoryURL, key.sourceID, ids}
 		calls.Go(func() error {
-			if _, err := sourceCheckMethod.Call(ctx, s.Transport, node, request); err != nil {
+			if _, err := system.CallAroundDeadLink(ctx, s.Member.Node, node, sourceCheckMethod, request); err != nil {
 				return admin.Errorf(admin.ErrConflict, "node %d cannot load the newest cut (`stillpoint snapshot scrub` rules out a damaged one, and --ignore-repository uses only surviving replicas): %v", node, err)
 			}
 			return nil

@@ -73,6 +73,18 @@ func TestStartWaitEndsOnlyWhenNoRoundCanBeExpected(t *testing.T) {
 	}
 }
 
+func TestStartWaitCountsFromARecentElection(t *testing.T) {
+	leaseTime := time.Unix(1e9, 0)
+	electionTime, wait := leaseTime.Add(time.Minute), startWait{leaseTime: leaseTime}
+	for _, delay := range []time.Duration{0, outageTimeout - time.Millisecond, outageTimeout} {
+		now := electionTime.Add(delay)
+		wait.addPoll(verdictPoll{verdictResponse: verdictResponse{Verdict: verdictOutage}, startTime: now})
+		if actual := wait.isRoundImpossible(electionTime, now); actual != (delay == outageTimeout) {
+			t.Errorf("%v after the election, isRoundImpossible = %t", delay, actual)
+		}
+	}
+}
+
 func TestLateRedoOverwritesAKeyOnlyOnAShardThatHasNotServed(t *testing.T) {
 	for name, test := range map[string]struct {
 		isClosedUntilRedo, hasPassedEarlierCheck bool

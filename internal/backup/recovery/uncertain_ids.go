@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -58,7 +59,7 @@ func (s *Service) listUncertainIDs(ctx context.Context, current *topology.Topolo
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	results, errs := syncutil.CallConcurrently(slices.Collect(maps.Keys(requests)), func(node base.NodeID) (uncommittedIDs, error) {
-		return uncommittedIDsMethod.Call(ctx, s.Transport, node, requests[node])
+		return system.CallAroundDeadLink(ctx, s.Member.Node, node, uncommittedIDsMethod, requests[node])
 	})
 	for _, result := range results {
 		report.addUncertainIDs(result)

@@ -24,6 +24,12 @@ func ServeRelay[Request, Response any](peers *transport.Transport, method transp
 	})
 }
 
+// HandleWithRelay is HandleFromMember together with ServeRelay.
+func HandleWithRelay[Request, Response any](peers *transport.Transport, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
+	HandleFromMember(peers, method, handle)
+	ServeRelay(peers, method)
+}
+
 // CallThrough asks relay to call method on callee.
 func CallThrough[Request, Response any](ctx context.Context, peers *transport.Transport, relay, callee base.NodeID, method transport.Method[Request, Response], request Request) (Response, error) {
 	return getRelayMethod(method).Call(ctx, peers, relay, relayedRequest[Request]{callee, request})

@@ -29,7 +29,8 @@ of which all that had the write set were lost, the copy had the credit without t
 | 4,096 shards, 25 s | 1,124 | 363; another run did not end within 100 s | 418 and 500 MiB |
 | 4,096 shards, 20 s | 775 | 249 | 409 and 413 MiB |
 
-With 4,096 shards the load overloads the nodes, and most attempts are refused. That also began before the fix, in the second half of one run.
+With 4,096 shards the load overloads the nodes, and most attempts are refused. Before the fix that began in the second half of one run. An independent model measured it again on a busy machine, twice each:
+1,397 and 1,945 commits with under 40 refusals before, and 257 and 958 with over 1,200 after. Fewer snapshots completed too.
 
 **Rejected.** A short list of neighbours, or of the shards with the write set: the only shard that has granted and survived can be any one, so each must know all. Counting an intent without
 a list as aborted: that drops acknowledged transactions, and leaves half of one that another shard has applied.

@@ -53,6 +53,8 @@ func Start(t testing.TB, options devcluster.Options, buildTags ...string) *Clust
 	if options.MemoryBytes == 0 && options.NodeCount <= 32 {
 		options.MemoryBytes = 256 << 20
 	}
+	// The first call registers the removal of all temporary directories of t. Cleanups run in reverse order, so the servers stop before it.
+	t.TempDir()
 	avoidScheduledSnapshot(t)
 	cluster, err := devcluster.Start(NewContext(t), options)
 	if err != nil {

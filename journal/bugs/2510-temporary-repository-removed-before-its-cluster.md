@@ -2,7 +2,7 @@
 
 **Found by** a repetition of new tests on loaded cores. Only tests were affected.
 
-**Symptom.** membership `TestKnownIssueLaterNodeInAnUnlistedRepositoryIsNotFenced` failed now and then with "TempDir RemoveAll cleanup: directory not empty".
+**Symptom.** membership `TestKnownIssueLaterNodeInAnUnlistedRepositoryIsNotFenced` failed in 2 of 10 runs with "TempDir RemoveAll cleanup: directory not empty".
 
 **Cause.** The test moved the repository to `t.TempDir()` after the start of the cluster. Cleanups run in reverse order, so the removal raced with the servers' writes. Other tests do the same.
 

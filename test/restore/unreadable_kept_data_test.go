@@ -45,11 +45,16 @@ func (c testCluster) blockDumps(node *devcluster.Node) (unblock func()) {
 
 // waitForRefusedRelease returns once the coordinator has refused twice to release the kept data after a salvage copy.
 func (c testCluster) waitForRefusedRelease(node *devcluster.Node) {
+	c.waitForRefusalsAfter(node, "a salvage copy has the replaced data")
+}
+
+// waitForRefusalsAfter returns once the log of node has two refusals to release the kept data after the first occurrence of text.
+func (c testCluster) waitForRefusalsAfter(node *devcluster.Node, text string) {
 	clustertest.WaitUntil(c.t, func() error {
 		log, err := os.ReadFile(node.LogPath)
-		_, tail, _ := strings.Cut(string(log), "a salvage copy has the replaced data")
+		_, tail, _ := strings.Cut(string(log), text)
 		if count := strings.Count(tail, "or give it up with `snapshot delete "); err == nil && count < 2 {
-			err = fmt.Errorf("the log has %d refusals after a salvage copy, expected 2", count)
+			err = fmt.Errorf("the log has %d refusals after %q, expected 2", count, text)
 		}
 		return err
 	})
@@ -72,6 +77,11 @@ func TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease(t *testing.T)
 	cluster.setVerificationFault(false)
 	cluster.waitForRefusedRelease(node)
 	unblock()
+	cluster.waitForRefusalsAfter(node, "shard-1-")
+	if directories := cluster.listKeptDirectories(); len(directories) != 1 {
+		t.Fatalf("kept directories = %v, expected one after a dump that met damage", directories)
+	}
+	cluster.MustRunAdmin("snapshot", "delete", operation.SafetySnapshotID)
 	if salvage := cluster.waitForRelease(operation.ID).Salvage; salvage.MissingShardCount != 1 {
 		t.Errorf("salvage = %+v, expected one missing shard", salvage)
 	}

@@ -185,33 +185,36 @@ func (s *Service) dumpHaltedReplica(ctx context.Context, task *multiraft.ApplyTa
 		return err
 	}
 	start, end := base.GetSlotRange(group.Shard(), s.getShardCount())
-	return s.writeDumpFile(dumpID{group, replica}, func(output io.Writer) error { return state.writeValues(ctx, start, end, bufio.NewWriter(output)) })
+	path, err := s.writeDumpFile(dumpID{group, replica}, func(output io.Writer) error { return state.writeValues(ctx, start, end, bufio.NewWriter(output)) })
+	if err == nil {
+		s.Logger.Warn("saved the readable keys of a replica before discarding it, because it may have writes that the cluster lacks", "group", group.String(), "path", path)
+	}
+	return err
 }
 
 // writeDumpFile durably stores the output of writeLines, which it calls several times. The caller holds s.dumps.mutex.
-func (s *Service) writeDumpFile(id dumpID, writeLines func(io.Writer) error) error {
+func (s *Service) writeDumpFile(id dumpID, writeLines func(io.Writer) error) (path string, err error) {
 	group, replica := id.group, id.replica
 	writeDump, extension, err := s.dumps.selectEncoding(id, s.Engine.MeasureDiskSpace(), s.getShardCount(), writeLines)
 	if err := cmp.Or(err, s.dumps.obtainSpace(id, s.Engine)); err != nil {
-		return err
+		return "", err
 	}
 	directory := filepath.Join(s.DataDirectory, DumpDirectoryName)
 	if !s.Member.GetTopology().HasGroup(group) {
 		directory = filepath.Join(s.DataDirectory, replacedDirectoryName)
 	}
 	if err := s.FileSystem.MkdirAll(directory, 0o700); err != nil {
-		return err
+		return "", err
 	}
-	path := filepath.Join(directory, fmt.Sprintf("shard-%d-%d-%x%s", group.Shard(), group.Generation(), uint64(replica), extension))
+	path = filepath.Join(directory, fmt.Sprintf("shard-%d-%d-%x%s", group.Shard(), group.Generation(), uint64(replica), extension))
 	file, err := s.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return "", err
 	}
 	err = errors.Join(writeDump(file), durable.SyncAndClose(file, nil),
 		durable.SyncAndClose(s.FileSystem.OpenDir(directory)), durable.SyncAndClose(s.FileSystem.OpenDir(s.DataDirectory)))
 	if err != nil {
-		return errors.Join(err, s.FileSystem.Remove(path))
+		return "", errors.Join(err, s.FileSystem.Remove(path))
 	}
-	s.Logger.Warn("saved the readable keys of a replica before discarding it, because it may have writes that the cluster lacks", "group", group.String(), "path", path)
-	return nil
+	return path, nil
 }

@@ -23,8 +23,8 @@ type dumpBudget struct {
 	mutex sync.Mutex
 	// sizes makes the retry of a refused dump cheap.
 	sizes map[dumpID]byteCounter
-	// isKeptDumpFinal has each kept replica that has a file, and whether no read has failed with EIO for that.
-	isKeptDumpFinal map[base.GroupID]bool
+	// keptDumpErrors has each kept replica that has a file, and the keptState.readErr of that file.
+	keptDumpErrors map[base.GroupID]error
 }
 
 type byteCounter int64

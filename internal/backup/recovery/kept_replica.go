@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"syscall"
 
@@ -13,15 +14,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// keptState reads a kept replica. A block with a wrong checksum is lost, but one whose read fails with EIO may be intact.
+// keptState reads a kept replica. A damaged block hides the intact blocks of other tables in its key range from a scan.
 type keptState struct {
 	replica reversibleScanner
-	// readErr is the last EIO of writeValues.
+	// readErr is the damage that writeValues has met. EIO takes precedence, because it may be transient.
 	readErr error
 }
 
 func (k *keptState) recordReadError(err error) error {
-	if errors.Is(err, syscall.EIO) {
+	if isDamage(err) && !errors.Is(k.readErr, syscall.EIO) {
 		k.readErr = err
 	}
 	return err
@@ -43,24 +44,24 @@ func (k *keptState) ScanReverse(lower, upper []byte, visit func(key, value []byt
 	return k.recordReadError(k.replica.ScanReverse(lower, upper, visit))
 }
 
-// writeValues writes each readable key of the slots [start, end), and sets k.readErr.
+// writeValues writes the keys that scanReadableValues finds in the slots [start, end), and sets k.readErr.
 func (k *keptState) writeValues(ctx context.Context, start, end base.Slot, output io.Writer) error {
 	k.readErr = nil
 	lines := bufio.NewWriter(output)
 	if err := scanReadableValues(ctx, k, start, end, func(key, data []byte) { writeValueLine(lines, key, data) }); err != nil {
 		return err
 	}
-	return errors.Join(ignoreDamage(contents.DumpPendingWrites(k, k.Get, start, lines)), lines.Flush())
+	return errors.Join(ignoreDamage(k.recordReadError(contents.DumpPendingWrites(k, k.Get, start, lines))), lines.Flush())
 }
 
-// dumpKeptReplica is a restore.KeptReplicaDumper. The name of its file has the replica id 0. After an EIO it keeps that
-// file and fails, and a later call replaces the file once it has read the replica without one.
+// dumpKeptReplica is a restore.KeptReplicaDumper. The name of its file has the replica id 0. After any damage it keeps that
+// file and fails. After an EIO, a later call replaces the file once it has read the replica without one.
 func (s *Service) dumpKeptReplica(ctx context.Context, group base.GroupID, replica storage.CheckpointReplica) error {
 	s.dumps.mutex.Lock()
 	defer s.dumps.mutex.Unlock()
-	isFinal, hasFile := s.dumps.isKeptDumpFinal[group]
-	if isFinal {
-		return nil
+	previousErr, hasFile := s.dumps.keptDumpErrors[group]
+	if hasFile && !errors.Is(previousErr, syscall.EIO) {
+		return previousErr
 	}
 	id, state := dumpID{group: group}, &keptState{replica: replica}
 	if err := s.dumps.obtainSpace(id, s.Engine); err != nil {
@@ -69,17 +70,24 @@ func (s *Service) dumpKeptReplica(ctx context.Context, group base.GroupID, repli
 	start, end := base.GetSlotRange(group.Shard(), s.getShardCount())
 	writeLines := func(output io.Writer) error { return state.writeValues(ctx, start, end, output) }
 	if hasFile {
-		if err := writeLines(io.Discard); err != nil || state.readErr != nil {
+		if err := writeLines(io.Discard); err != nil || errors.Is(state.readErr, syscall.EIO) {
 			return cmp.Or(err, state.readErr)
 		}
 	}
-	delete(s.dumps.isKeptDumpFinal, group)
-	if err := s.writeDumpFile(id, writeLines); err != nil {
+	delete(s.dumps.keptDumpErrors, group)
+	path, err := s.writeDumpFile(id, writeLines)
+	if err != nil {
 		return err
 	}
-	if s.dumps.isKeptDumpFinal == nil {
-		s.dumps.isKeptDumpFinal = map[base.GroupID]bool{}
+	if state.readErr == nil {
+		s.Logger.Warn("saved the keys of a kept replica, because it may have writes that the salvage copy lacks", "group", group.String(), "path", path)
+	} else {
+		err = fmt.Errorf("the dump %s met damage and can lack intact keys, so the kept files stay: %w", path, state.readErr)
+		s.Logger.Error("saved only a part of a kept replica", "group", group.String(), "error", err.Error())
 	}
-	s.dumps.isKeptDumpFinal[group] = state.readErr == nil
-	return state.readErr
+	if s.dumps.keptDumpErrors == nil {
+		s.dumps.keptDumpErrors = map[base.GroupID]error{}
+	}
+	s.dumps.keptDumpErrors[group] = err
+	return err
 }

@@ -16,11 +16,11 @@ func (f failingScanner) Get([]byte) ([]byte, bool, error)                       
 func (f failingScanner) Scan(_, _ []byte, _ func(_, _ []byte) bool) error        { return f.err }
 func (f failingScanner) ScanReverse(_, _ []byte, _ func(_, _ []byte) bool) error { return f.err }
 
-func TestDumpOfAKeptReplicaSkipsOnlyWrongChecksumsForGood(t *testing.T) {
+func TestDumpOfAKeptReplicaRecordsAnyDamage(t *testing.T) {
 	var state keptState
 	for _, test := range []struct{ scanErr, expectedErr, expectedReadErr error }{
 		{scanErr: syscall.EIO, expectedReadErr: syscall.EIO},
-		{scanErr: base.ErrCorrupt},
+		{scanErr: base.ErrCorrupt, expectedReadErr: base.ErrCorrupt},
 		{scanErr: syscall.EMFILE, expectedErr: syscall.EMFILE},
 	} {
 		state.replica = failingScanner{test.scanErr}

@@ -114,7 +114,7 @@ func (c *Coordinator) verifySafetySnapshot(ctx context.Context, kept KeptGenerat
 }
 
 // saveKeptGeneration returns nil once each shard of generation is whole in a verified salvage copy, or every node has
-// saved what it can read of that shard. A repetition writes no further copy.
+// saved its replica of that shard without meeting damage. A repetition writes no further copy.
 func (c *Coordinator) saveKeptGeneration(ctx context.Context, operation Operation, generation base.Generation, copyCount *int) (err error) {
 	current, written := c.term.GetTopology(), c.intactCopies[generation]
 	if written.snapshotID == "" || written.repositoryURL != current.RepositoryURL {

@@ -86,7 +86,7 @@ func (s engineStorage) exportKeptReplicas(ctx context.Context, request export.Re
 	return results, err
 }
 
-// KeptReplicaDumper durably saves the keys of replica outside its damaged blocks. It fails if a later call may save more.
+// KeptReplicaDumper durably saves the keys of replica that it can read. It fails if it has met any damage.
 type KeptReplicaDumper func(ctx context.Context, group base.GroupID, replica storage.CheckpointReplica) error
 
 // SetKeptReplicaDumper sets the function that saveKeptReplicas calls. Call it before Member.Start.

@@ -202,7 +202,8 @@ func (f *laterFence) observeHistory(ctx context.Context, history laterHistory) (
 		if !history.isDiskStore {
 			f.watchLaterRecords(recordsContext, history.store, laterRecordTimeout)
 		}
-		for history.isDiskStore && !f.laterNodes.areRecordsQuiet.Load() && syncutil.Sleep(recordsContext, roundInterval) == nil {
+		// stopLaterNodes watches the disk's store only if its records name later nodes.
+		for history.isDiskStore && f.hasRecordedNodes && !f.laterNodes.areRecordsQuiet.Load() && syncutil.Sleep(recordsContext, roundInterval) == nil {
 		}
 		return nil
 	})

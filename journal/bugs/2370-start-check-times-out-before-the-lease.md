@@ -10,4 +10,4 @@
 
 **Cost.** While both the repository and a shard are down, a restarted shard serves up to 5 s later.
 
-**Test.** `TestStartCheckTimeoutCountsFromTheLaterOfElectionAndFirstLease` checks the rule. No test restarts real processes with an unreachable repository for it.
+**Test.** `TestStartWaitCountsFromARecentElection` checks the rule. No test restarts real processes with an unreachable repository for it.

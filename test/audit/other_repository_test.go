@@ -42,6 +42,17 @@ func TestTimeIsRefusedInAFormerRepository(t *testing.T) {
 	cluster.MustRun("snapshot", "dump", "@"+time.Now().Format(time.RFC3339Nano), "--repository", current)
 }
 
+func TestTimeIsRefusedAfterAMoveThatFollowsACrash(t *testing.T) {
+	t.Parallel()
+	cluster, current := clustertest.Start(t, devcluster.Options{NodeCount: 1}), filepath.Join(t.TempDir(), "current")
+	cluster.MustCreateSnapshot()
+	cluster.Nodes()[0].Kill()
+	cluster.Must(cluster.Nodes()[0].Start())
+	cluster.MustBecomeHealthy()
+	cluster.MustRunAdmin("snapshot", "settings", "--repository", current)
+	expectTimeRefusals(t, cluster.Repository, current)
+}
+
 func TestTimeIsRefusedAfterAMoveByACoordinatorWhoseClockIsAhead(t *testing.T) {
 	t.Parallel()
 	cluster, current := clustertest.Start(t, devcluster.Options{NodeCount: 3}, "faults"), filepath.Join(t.TempDir(), "current")

@@ -66,6 +66,27 @@ func TestMoveNoticesAStatementThatIsPublishedDuringItsCheck(t *testing.T) {
 	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
 }
 
+// The fault point stands for a former repository that hangs.
+func TestMoveAppliesItsOtherSettingsBeforeItWaitsForTheFormerRepository(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+	node, keys, location := c.Nodes()[0], t.TempDir(), c.Repository+".next"
+	c.MustRun("key", "generate", "encryption", "--dir", keys)
+	c.writeKeys(0, 10, "secret")
+	c.SetFaultPoints(node, fault.Point{Name: "snapshot.move.successor", Action: fault.ActionSleep})
+	moved := make(chan error, 1)
+	go func() {
+		_, err := c.RunAdmin(t.Context(), "snapshot", "settings", "--repository", location, "--recipient", filepath.Join(keys, "encryption.pub"))
+		moved <- err
+	}()
+	c.waitUntilTriggered(node, "snapshot.move.successor")
+	if output, err := c.Run(t.Context(), "snapshot", "dump", c.MustCreateSnapshot().ID, "--repository", location); err == nil || !strings.Contains(err.Error(), "--identity-file") {
+		t.Errorf("dump without a key = %q with error %v, expected a request for --identity-file", output, err)
+	}
+	c.SetFaultPoints(node)
+	c.Must(<-moved)
+}
+
 func TestHoldOfATimePrintsTheCutTime(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})

@@ -108,7 +108,13 @@ func (s *Service) writeNotice(ctx context.Context, location string, notice witne
 	case !s.Member.Witness.IsOwner(current) || header.LossCount < witness.GetScope(current).LossCount:
 		return errors.New("the cluster has not claimed the incarnation of its series")
 	}
-	return s.Member.Witness.GetStore(current).WithLocation(location).WithTimeout(repositoryTimeout).WriteNotice(ctx, notice)
+	store := s.Member.Witness.GetStore(current).WithLocation(location).WithTimeout(repositoryTimeout)
+	if !repository.IsSameLocation(location, current.RepositoryURL) {
+		if err := store.RequireFormerOwnership(ctx); err != nil {
+			return err
+		}
+	}
+	return store.WriteNotice(ctx, notice)
 }
 
 func (b *backupSeries) readNewestNotice(ctx context.Context) (newest witness.Notice, err error) {

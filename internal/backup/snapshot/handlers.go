@@ -8,12 +8,15 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 const maxRequestIDLength = 128
@@ -175,6 +178,7 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 			return catalog.Settings{}, err
 		}
 	}
+	var former *topology.Topology
 	if change.Repository != nil {
 		previous := c.getHeader().Settings
 		settings := previous
@@ -182,13 +186,23 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 		if err := settings.ValidateChange(&previous); err != nil {
 			return catalog.Settings{}, admin.Errorf(admin.ErrInvalid, "%v", err)
 		}
+		// Only a cluster that holds the incarnation records its move in the former repository.
+		if err := c.system.WaitForObservation(ctx); err != nil {
+			return catalog.Settings{}, err
+		}
+		if !c.system.Node.Witness.IsOwner(c.system.GetTopology()) {
+			claimContext, cancel := context.WithTimeout(ctx, witness.Timeout)
+			_ = c.system.RequireIncarnation(claimContext) // The former repository may be lost.
+			cancel()
+		}
 		// The notice of a move goes to the series and the repository of the previous notice.
 		c.system.WaitForNotice(ctx, func() bool {
 			notice, err := c.system.LoadNotice()
 			header := c.getHeader()
 			return err == nil && notice.ClusterID == header.Series && notice.Repository == header.Repository
 		})
-		if err := c.changeRepository(ctx, *change.Repository); err != nil {
+		var err error
+		if former, err = c.changeRepository(ctx, *change.Repository); err != nil {
 			return catalog.Settings{}, err
 		}
 	}
@@ -201,10 +215,15 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 	}); err != nil {
 		return catalog.Settings{}, err
 	}
-	settings := c.waitForPublication(ctx).Settings
-	if change.Repository != nil {
-		c.system.WaitForNotice(ctx, c.system.IsMoveRecorded) // A later selection by time in the former repository must see the move.
+	// These waits follow the update, so that no cut in the new repository uses the former keys.
+	var records sync.WaitGroup
+	if former != nil {
+		location := c.getHeader().Repository
+		records.Go(func() { c.recordSuccessor(ctx, former, location) })
+		records.Go(func() { c.system.WaitForNotice(ctx, c.system.IsMoveRecorded) }) // A later selection by time in the former repository must see the move.
 	}
+	settings := c.waitForPublication(ctx).Settings
+	records.Wait()
 	return settings, c.system.WaitUntilRecoverable(ctx, func() bool { return c.isChangeRecorded(change) })
 }
 

@@ -124,24 +124,26 @@ func (c *coordinator) probeNode(ctx context.Context, node base.NodeID, request p
 }
 
 // changeRepository continues the cluster's sequence at location if that has all of it, and otherwise starts another.
-func (c *coordinator) changeRepository(ctx context.Context, location string) error {
-	location, err := repository.NormalizeRequestLocation(location)
+// It returns the topology from just before the change.
+func (c *coordinator) changeRepository(ctx context.Context, location string) (former *topology.Topology, err error) {
+	location, err = repository.NormalizeRequestLocation(location)
 	if err != nil {
-		return admin.Errorf(admin.ErrInvalid, "%v", err)
+		return nil, admin.Errorf(admin.ErrInvalid, "%v", err)
 	}
 	if err := c.checkRepository(ctx, location); err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.checkNotAbandoned(ctx, location); err != nil {
-		return err
+		return nil, err
 	}
 	// location may lack a statement that is decided or published during the check.
 	var previous *catalog.Catalog
 	for range maxMoveTryCount {
-		checked, former := c.getCatalog(), c.system.GetTopology()
+		checked := c.getCatalog()
+		former = c.system.GetTopology()
 		hasSequence, err := c.canContinueSequence(ctx, location, &checked, previous)
 		if err := cmp.Or(err, fault.Inject("snapshot.move.checked")); err != nil {
-			return err
+			return nil, err
 		}
 		_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
 			header := c.manager.GetHeader()
@@ -150,19 +152,18 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 			}
 			return c.manager.SetRepository(now, location, hasSequence), nil
 		})
-		if err == nil {
-			c.recordSuccessor(ctx, former, location)
-		}
 		if !errors.Is(err, errSequenceAdvanced) {
-			return err
+			return former, err
 		}
 		previous = &checked
 	}
-	return admin.Errorf(admin.ErrUnavailable, "%v", errSequenceAdvanced)
+	return nil, admin.Errorf(admin.ErrUnavailable, "%v", errSequenceAdvanced)
 }
 
 // recordSuccessor leads earlier disks from the repository of former to location, before the move is acknowledged.
+// It can take as long as a request to a hung repository.
 func (c *coordinator) recordSuccessor(ctx context.Context, former *topology.Topology, location string) {
+	_ = fault.Inject("snapshot.move.successor")
 	if client := &c.system.Node.Witness; location != former.RepositoryURL && client.IsOwner(former) {
 		successor := witness.Successor{Repository: location, Scope: witness.GetScope(former), TopologyVersion: former.Version + 1}
 		_ = client.GetStore(former).WriteSuccessor(ctx, successor) // That repository may be lost. lease.Grantor repeats the write.

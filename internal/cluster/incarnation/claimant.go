@@ -62,6 +62,7 @@ func (c *Claimant) ClaimIncarnations() {
 		c.mutex.Lock()
 		c.core.handleResult(result)
 		if c.core.isHeld(startTime) {
+			c.term.Node.Witness.AddOwnedLocation(current.RepositoryURL)
 			c.term.Node.Witness.SetOwnedScope(witness.GetScope(current))
 		}
 		c.mutex.Unlock()

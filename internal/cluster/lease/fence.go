@@ -183,9 +183,10 @@ func (g *Grantor) fenceFormerRepositories(ctx context.Context) {
 	var writes sync.WaitGroup
 	for _, location := range system.ListFormerRepositories(current) {
 		writes.Go(func() {
-			// The fence comes first, so that no other failure delays it.
-			if g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil ||
-				g.holder.Witness.GetStore(current).WithLocation(location).WriteSuccessor(ctx, witness.NewSuccessor(current)) != nil {
+			store := g.holder.Witness.GetStore(current).WithLocation(location)
+			// The fence is the first write, so that no other failure delays it.
+			if store.RequireFormerOwnership(ctx) != nil || g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil ||
+				store.WriteSuccessor(ctx, witness.NewSuccessor(current)) != nil {
 				return
 			}
 			// After a failure, the next term publishes the fence again.

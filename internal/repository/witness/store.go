@@ -108,6 +108,8 @@ type Client struct {
 	// ownedScope is the argument of the last SetOwnedScope.
 	ownedScope       atomic.Pointer[Scope]
 	ownershipChanges syncutil.Notifier
+	// ownedLocations has the arguments of AddOwnedLocation as keys.
+	ownedLocations sync.Map
 
 	mayHaveLegacyOriginal atomic.Bool
 }

@@ -9,6 +9,9 @@ import (
 
 // Sleep waits for duration or until ctx ends. It returns ctx.Err().
 func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 { // Concurrent timers that are already due crash the race detector in a synctest bubble.
+		return ctx.Err()
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

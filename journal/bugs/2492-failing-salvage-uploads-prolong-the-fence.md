@@ -9,6 +9,6 @@
 **Fix.** Behind a fence the export fails after 15 s without progress, and resends count until their request has waited 10 s. The two cases now refuse clients for 37 s and 35 s,
 which includes the 12.5 s for cut-off nodes. With the 15 s of a safety snapshot for resends, they took 40 s and 39 s.
 
-**Cost.** Such a restore fails after an outage of the repository that it would have outlasted. The copy of a kept generation refuses no client, and keeps the long timeout.
+**Cost.** Such a restore fails after an outage of the repository that it would have outlasted, and if each upload succeeds only after 13 s (2 of 2 runs; 11.5 s passes). The copy of a kept generation refuses no client, and keeps the long timeout.
 
 **Test.** `TestUploadsOfASalvageCopyThatFailSlowlyEndTheFenceAfter30Seconds`.

@@ -15,3 +15,5 @@ backward in each slot. A block of a sparse table spans all slots, so each seek f
 it restarts, so the retries do not read the replica again.
 
 **Tests.** `TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease` and `TestDumpOfAKeptReplicaRecordsAnyDamage`. Both expected the release after a wrong checksum before.
+
+**Still open.** A node forgets its dumps at a restart. An independent model saw a complete dump of 3,020 keys replaced by an empty one, after a restart with `EIO` on the kept table (2 of 2 runs).

@@ -23,6 +23,19 @@ The same runs on another machine compared 7d3558d with cd5c2b78, which also read
 
 These ranges overlap too. The repository was a directory, so the read-back's doubled traffic to S3 is unmeasured.
 
+A third series compared 7d3558d with c46d482d, which also tracks the delay of each link for reads. Its transfers at the peak had no reads. No request failed or was resent.
+
+| Load | 0.3.0 | c46d482d |
+|---|---|---|
+| Transfers/s at the peak | 182,000; 182,000; 195,000 | 161,000; 193,000; 198,000 |
+| Their p99 in ms | 49, 43, 42 | 48, 43, 40 |
+| `SET`s/s at the peak | 852,000; 890,000; 914,000 | 802,000; 890,000; 906,000 |
+| Their p99 in ms | 8.7, 8.5, 8.2 | 9.8, 9.1, 9.1 |
+| p99 in ms of 15,000 transfers/s | 15.5, 9.0, 8.6 | 12.4, 9.0, 8.4 |
+
+The rates overlap, and the host withheld the most CPU time in each build's first run. The p99 of `SET`s at the peak was 0.6 to 1.1 ms higher in all three pairs.
+
 **Elsewhere.** [Checks after a restore](checks-after-a-restore.md) has the time of a restore and of the first recovery point after it. Each bug's entry has its cost in availability.
-The largest are the refusal of plain `MULTI`s beside a lost watch (2042), the refusal of large parallel bulk loads (2051), a wait of up to 15 s after a restart of all replicas of a shard (2290),
+The largest are the refusal of plain `MULTI`s beside a lost watch (2042), the refusal of large parallel bulk loads (2051), a wait for the checksum after a restart of all replicas of a shard, for as long as further machines start (2008),
+up to two thirds fewer commits of transactions over 1,000 shards (2011),
 and a wait of 78 s for the first backup after a crash of all machines of 0.2.1 (2220). `revert` takes about 60% more server CPU (2262).

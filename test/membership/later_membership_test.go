@@ -57,7 +57,10 @@ func TestKnownIssueOneCrashStopsAShardWhoseCopiesSpanAMove(t *testing.T) {
 
 	fork.Must(fork.StartNodes())
 	fork.expectKeys("new")
-	fork.MustBecomeHealthy()
+	waitForStatus(t, fork.Cluster, func(status health.Status) bool {
+		shard := fork.MustListShards()[0]
+		return !status.IsHealthy && status.UnderReplicatedShardCount == 1 && !slices.Contains(shard.Replicas, sourceID)
+	})
 	fork.Nodes()[remainingIndex].Kill()
 	client := fork.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 2 })
 	deadline := time.Now().Add(10 * time.Second)

@@ -100,18 +100,26 @@ func (o Observations) ListShardBytes() (shardBytes []int64) {
 	return shardBytes
 }
 
-// ListVoters returns the current voters of a group, which differ from its target during a move.
+// ListVoters returns the voters of a group according to its leader, or its target if it has no leader.
 func (o Observations) ListVoters(current *topology.Topology, id base.ShardID) []base.NodeID {
-	if shard := current.GetShard(id); !shard.IsMoving || o.Leaderships[id].Node == 0 {
+	if shard := current.GetShard(id); o.Leaderships[id].Node == 0 || !o.isChangingVoters(current, id) {
 		return shard.ListNodes()
 	}
 	return o.Leaderships[id].Voters
 }
 
-// CanTakeWrites reports whether the replica of group id on node is up to date and has a usable disk.
+// isChangingVoters reports whether group id is moving, or its leader has other voters than its target. The latter
+// follows a start from copies that span a move.
+func (o Observations) isChangingVoters(current *topology.Topology, id base.ShardID) bool {
+	shard, leader := current.GetShard(id), o.Leaderships[id]
+	lacksVote := func(replica base.ReplicaID) bool { return !slices.Contains(leader.Voters, replica.Node()) }
+	return shard.IsMoving || leader.Node != 0 && (len(leader.Voters) != len(shard.Replicas) || slices.ContainsFunc(shard.Replicas, lacksVote))
+}
+
+// CanTakeWrites reports whether the replica of group id on node is listed, is up to date and has a usable disk.
 func (o Observations) CanTakeWrites(current *topology.Topology, id base.ShardID, node base.NodeID) bool {
 	health := o.Health[node]
 	hasUsableDisk := health.DiskError == "" && !health.IsDiskFull && len(health.AwaitedNodes) == 0
-	isRunning := current.GetNode(node).IsWorking() && !health.IsStopping
+	isRunning := current.GetNode(node).IsWorking() && !health.IsStopping && current.GetShard(id).FindReplica(node) != 0
 	return isRunning && hasUsableDisk && !slices.Contains(o.Leaderships[id].LaggingVoters, node)
 }

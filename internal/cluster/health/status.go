@@ -135,7 +135,7 @@ type ShardStatus struct {
 	// Replicas lists the current voters. TargetReplicas is set while they are changing.
 	Replicas       []base.NodeID `json:"replicas"`
 	TargetReplicas []base.NodeID `json:"target_replicas,omitempty"`
-	// LaggingReplicas lists the voters that are down, are catching up, or have no usable disk.
+	// LaggingReplicas lists the voters that are down, are catching up, have no usable disk, or are not in the topology.
 	LaggingReplicas []base.NodeID `json:"lagging_replicas,omitempty"`
 	// HomeNodes is set while load has displaced the shard from them. The first is its leader.
 	HomeNodes []base.NodeID `json:"home_nodes,omitempty"`
@@ -279,7 +279,9 @@ func IsRebuilding(current *topology.Topology, shard *topology.Shard) bool {
 // need a majority of the old voters too.
 func isUnderReplicated(current *topology.Topology, shard ShardStatus) bool {
 	lacksVoter := shard.ID != topology.SystemShard && len(shard.Replicas) < current.ReplicationFactor
-	return lacksVoter || len(shard.LaggingReplicas) > 0 || IsRebuilding(current, current.GetShard(shard.ID))
+	placed := current.GetShard(shard.ID)
+	hasOtherVoters := !placed.IsMoving && shard.TargetReplicas != nil
+	return lacksVoter || hasOtherVoters || len(shard.LaggingReplicas) > 0 || IsRebuilding(current, placed)
 }
 
 // ListShards describes every shard, in slot order.
@@ -299,8 +301,8 @@ func (m *Monitor) ListShards() []ShardStatus {
 func (o Observations) describeShard(current *topology.Topology, id base.ShardID) ShardStatus {
 	status := ShardStatus{ID: id, Leader: o.Leaderships[id].Node, Replicas: o.ListVoters(current, id), HomeNodes: current.GetShard(id).HomeNodes, ShardUsage: o.ShardUsage[id]}
 	status.awaitsStartCheck = o.Leaderships[id].AwaitsStartCheck
-	if shard := current.GetShard(id); shard.IsMoving {
-		status.TargetReplicas = shard.ListNodes()
+	if o.isChangingVoters(current, id) {
+		status.TargetReplicas = current.GetShard(id).ListNodes()
 	}
 	for _, node := range status.Replicas {
 		if !o.CanTakeWrites(current, id, node) {

@@ -1,7 +1,9 @@
 package health
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
@@ -59,6 +61,36 @@ func TestMarkedCutsNeedARepairOnlyAfterUpgradeFinalize(t *testing.T) {
 		status := Status{ClusterVersion: version, HasPartialTransactions: true}
 		if actual := status.NeedsRepair(); actual != expected {
 			t.Errorf("cluster version %d: NeedsRepair = %t, expected %t", version, actual, expected)
+		}
+	}
+}
+
+func TestStatusCountsOnlyListedReplicasThatVote(t *testing.T) {
+	editor := placementtest.NewTopology(5).Edit()
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3}}})
+	editor.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{1, 2, 3}))
+	for name, test := range map[string]struct {
+		voters, expectedReplicas, expectedLagging []base.NodeID
+		isUnderReplicated                         bool
+	}{
+		"no leader":        {nil, []base.NodeID{1, 2, 3}, nil, false},
+		"other order":      {[]base.NodeID{3, 1, 2}, []base.NodeID{1, 2, 3}, nil, false},
+		"replaced voter":   {[]base.NodeID{1, 3, 4}, []base.NodeID{1, 3, 4}, []base.NodeID{4}, true},
+		"unknown node":     {[]base.NodeID{1, 3, 9}, []base.NodeID{1, 3, 9}, []base.NodeID{9}, true},
+		"missing voter":    {[]base.NodeID{1, 3}, []base.NodeID{1, 3}, nil, true},
+		"additional voter": {[]base.NodeID{1, 2, 3, 4}, []base.NodeID{1, 2, 3, 4}, []base.NodeID{4}, true},
+	} {
+		for id := range editor.Groups {
+			observed := NewObservations(editor.Topology, 1, time.Time{})
+			observed.ShardUsage = make([]ShardUsage, len(observed.Leaderships))
+			if test.voters != nil {
+				observed.AddLeaderships(editor.Topology, 1, []GroupReport{{Group: editor.GetGroupID(id), Term: 1, Voters: test.voters}})
+			}
+			shard := observed.describeShard(editor.Topology, id)
+			if !slices.Equal(shard.Replicas, test.expectedReplicas) || !slices.Equal(shard.LaggingReplicas, test.expectedLagging) ||
+				isUnderReplicated(editor.Topology, shard) != test.isUnderReplicated {
+				t.Errorf("%s: status = %+v, under-replicated = %t, expected %+v", name, shard, isUnderReplicated(editor.Topology, shard), test)
+			}
 		}
 	}
 }

@@ -20,8 +20,7 @@ The first attempt asked only the target replicas for that confirmation. The test
 **The other erasures.**
 
 - A removed node erased its directory on the word of a later topology. It now keeps a replica whose move it has not seen, if its disk is a copy or the replica was the only voter.
-  A volume snapshot with several voters cannot be told from a node that was removed while it was down, and a removed node may call nobody. That case still erases,
-  which loses data only if every node of a shard was removed between the snapshots ([bug 2511](2511-removed-nodes-erase-the-last-replicas-on-volume-snapshots.md)).
+  For the other replicas, see [bug 2511](2511-removed-nodes-erase-the-last-replicas-on-volume-snapshots.md).
 - Replicas that a recovery or a restore replaces are already saved (`MustSaveReplica`). Staged groups have no acknowledged write.
 - Quarantined state is erased after its own node has left the topology, which takes a rebuild in the running cluster, or after a leader's confirmation.
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
+	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -25,6 +27,8 @@ type Guard struct {
 	checker   *checker
 	// isCopy is the result of rollback.CheckOrigin.
 	isCopy bool
+	// pendingHandOverMutex serializes the writes of pendingHandOverName.
+	pendingHandOverMutex sync.Mutex
 }
 
 // NewGuard returns the Guard of node, which must have passed CheckName.
@@ -50,6 +54,10 @@ func (g *Guard) LoadState() (err error) {
 		if err := directory.SyncState(); err != nil {
 			return fmt.Errorf("sync the copied data directory: %w", err)
 		}
+	}
+	// A crash before the stored removal leaves a list of replicas that this run can outdate.
+	if err := directory.GetFileSystem().Remove(directory.GetPath(pendingHandOverName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		g.Logger.Warn("cannot remove an outdated file", "error", err)
 	}
 	g.IsChecking.Store(g.Identity.ClusterID != "")
 	if err := directory.Bind(g.Identity); err != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
-	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -23,7 +22,7 @@ const handedOverName = "handed-over"
 // removalVersionPrefix precedes, in an error code, the topology version of the node that reports a removal.
 const removalVersionPrefix = "removed_in_version_"
 
-// newHandOverError tells a removed node that no group of generation needs its replicas.
+// newHandOverError lets a removed node of release 0.3.0 erase its replicas of generation. Later ones use ConfirmHandOver.
 func newHandOverError(generation base.Generation) error {
 	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
 }
@@ -86,7 +85,7 @@ func (g *Guard) recordRemoval(current *topology.Topology) error {
 	case slices.Contains(current.LostNodes, g.GetID()):
 		return system.ErrLost
 	case slices.Contains(current.RemovedNodes, g.GetID()):
-		return g.markAsRemoved(func(generation base.Generation) bool { return generation == current.Generation })
+		return g.markAsRemoved(current.Version)
 	}
 	return system.ErrNotMember
 }
@@ -110,25 +109,25 @@ func (g *Guard) CheckRefusal(callErr error) error {
 	case errors.Is(callErr, system.ErrRemoved) && version == 0:
 		return g.storeRemoval() // Nothing proves that the replicas were handed over in this node's history.
 	case errors.Is(callErr, system.ErrRemoved):
-		return g.markAsRemoved(func(generation base.Generation) bool { return errors.Is(callErr, newHandOverError(generation)) })
+		return g.markAsRemoved(version)
 	}
 	return system.ErrLost
 }
 
-// markAsRemoved returns ErrRemoved. isHandedOver holds for the cluster's generation. A restore replaced
-// the groups of the others, possibly without a copy of their last writes.
-func (g *Guard) markAsRemoved(isHandedOver func(base.Generation) bool) error {
+// markAsRemoved returns ErrRemoved for a removal in topology version. It lists the replicas for ConfirmHandOver, unless one must stay.
+func (g *Guard) markAsRemoved(version uint64) error {
 	isAmongCopies := g.isCopy || g.hasAbandonedHistory() || hasAcceptance(g.Config.Directory)
-	hasLastCopy := slices.ContainsFunc(g.Host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
-		// The disks that have taken over a replica may have been rolled back with this one, unless this process saw the move.
+	request := HandOverRequest{RemovalVersion: version, Replicas: map[base.GroupID]base.ReplicaID{}}
+	for _, replica := range g.Host.ListReplicas() {
+		// Such a replica may have writes that the leader of its group lacks, unless this process saw the move.
 		hasMissedMove := len(replica.Voters) > 0 && (replica.IsCatchingUp || !g.IsRegistered.Load()) && (isAmongCopies || len(replica.Voters) == 1)
-		return replica.Group != base.SystemGroup && (hasMissedMove || !isHandedOver(replica.Group.Generation()))
-	})
-	var markerErr error
-	if !hasLastCopy {
-		markerErr = g.Config.Directory.WriteFile(handedOverName, nil)
+		if hasMissedMove && replica.Group != base.SystemGroup {
+			return g.storeRemoval()
+		}
+		request.Replicas[replica.Group] = replica.Replica
 	}
-	return errors.Join(g.storeRemoval(), markerErr)
+	// After the stored removal, no start opens the log to list the replicas again.
+	return errors.Join(g.storePendingHandOver(request), g.storeRemoval())
 }
 
 // storeRemoval returns ErrRemoved, and keeps the node's data.

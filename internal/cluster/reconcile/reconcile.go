@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -56,11 +57,14 @@ type Reconciler struct {
 	// stagingMutex is held for reading during InstallStagedGroup.
 	stagingMutex sync.RWMutex
 	unlisted     unlistedReplicas
+	// handOverMutex bounds the load that removed nodes can cause.
+	handOverMutex sync.Mutex
 }
 
 // Start begins to follow the topology.
 func (r *Reconciler) Start() {
 	system.HandleFromMember(r.Transport, majorityMethod, r.handleMajorityCheck)
+	identity.HandOverMethod.HandleRestricted(r.Transport, r.handleHandOverCheck)
 	r.Routines.Go(r.reconcileReplicas)
 	r.Routines.Go(r.freeQuarantineSpace)
 }

@@ -27,7 +27,7 @@ func (c *connection) getPeerCertificates() []*x509.Certificate {
 }
 
 func (t *Transport) checkPeer(connection *connection) error {
-	if t.options.CheckPeer == nil {
+	if t.options.CheckPeer == nil || connection.restrictedMethod != "" {
 		return nil
 	}
 	var certificate *x509.Certificate

@@ -194,7 +194,15 @@ func (t *Transport) runHandler(ctx context.Context, from base.NodeID, method str
 type peerContextKey struct{}
 
 func (t *Transport) serveCall(writer http.ResponseWriter, request *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxPayloadBytes))
+	connection := request.Context().Value(peerContextKey{}).(acceptedConnection)
+	method, maxRequestBytes := strings.TrimPrefix(request.URL.Path, "/"), int64(MaxPayloadBytes)
+	if connection.restrictedMethod != "" {
+		maxRequestBytes = maxRestrictedRequestBytes
+		if method != connection.restrictedMethod {
+			panic(http.ErrAbortHandler)
+		}
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
@@ -203,11 +211,11 @@ func (t *Transport) serveCall(writer http.ResponseWriter, request *http.Request)
 		writer.WriteHeader(http.StatusMisdirectedRequest)
 		return
 	}
-	from := request.Context().Value(peerContextKey{}).(base.NodeID)
+	from := connection.peer
 	if from == 0 && request.Header.Get(clusterHeader) != "" {
 		writer.Header().Set("Connection", "close") // The handshake preceded this node's join, and so identified neither end.
 	}
-	body, err = t.runHandler(request.Context(), from, strings.TrimPrefix(request.URL.Path, "/"), body)
+	body, err = t.runHandler(request.Context(), from, method, body)
 	if remoteErr, isRemote := errors.AsType[*RemoteError](err); isRemote {
 		writer.WriteHeader(http.StatusInternalServerError)
 		body, _ = json.Marshal(remoteErr)
@@ -240,7 +248,7 @@ func (t *Transport) startCalls() {
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelError),
 		BaseContext:       func(net.Listener) context.Context { return t.ctx },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, peerContextKey{}, connection.(acceptedConnection).peer)
+			return context.WithValue(ctx, peerContextKey{}, connection)
 		},
 	}
 	go func() { _ = server.Serve(t.callListener) }()
@@ -253,7 +261,7 @@ func (t *Transport) dialForCall(ctx context.Context, _, address string) (net.Con
 		node, _ := strconv.ParseUint(text, 10, 32) // node 0 has no address
 		connection, err = t.dialNode(ctx, handshakeRequest{purpose: purposeCall, to: base.NodeID(node)})
 	} else {
-		connection, err = t.dialAddress(ctx, address, handshakeRequest{purpose: purposeCall})
+		connection, err = t.dialAddress(ctx, address, handshakeRequest{purpose: purposeCall, method: t.options.restrictedMethod})
 	}
 	if err != nil {
 		return nil, err
@@ -263,7 +271,8 @@ func (t *Transport) dialForCall(ctx context.Context, _, address string) (net.Con
 
 type acceptedConnection struct {
 	net.Conn
-	peer base.NodeID
+	peer             base.NodeID
+	restrictedMethod string
 }
 
 // connectionQueue is the net.Listener through which the HTTP server receives call connections.
@@ -274,7 +283,7 @@ type connectionQueue struct {
 
 func (q *connectionQueue) add(connection *connection) {
 	select {
-	case q.connections <- acceptedConnection{q.transport.applyFaults(connection), connection.peer}:
+	case q.connections <- acceptedConnection{q.transport.applyFaults(connection), connection.peer, connection.restrictedMethod}:
 	case <-q.transport.ctx.Done():
 	}
 }

@@ -91,6 +91,8 @@ type connection struct {
 	net.Conn
 	socket *socket
 	peer   base.NodeID // 0 if the other end has no id in this cluster
+	// restrictedMethod is the only method that an accepted, restricted connection may call.
+	restrictedMethod string
 	// authorities last verified the peer's certificate. Both fields are zero without TLS.
 	authorities   *x509.CertPool
 	handshakeTime time.Time

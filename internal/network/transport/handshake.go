@@ -157,6 +157,9 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	case request.purpose == purposeStream && !hasStreamHandler:
 		status = statusUnknownMethod
 	default:
+		if _, isRestricted := t.restrictedMethods.Load(request.method); isRestricted && request.purpose == purposeCall {
+			connection.restrictedMethod = request.method
+		}
 		if isSameCluster {
 			connection.peer, err = t.checkCaller(request)
 		}

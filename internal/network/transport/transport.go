@@ -75,6 +75,8 @@ type Options struct {
 	IdleTimeout time.Duration
 	// QueueMemory, unless nil, holds the messages that wait to be written to all peers.
 	QueueMemory *memory.Account
+	// restrictedMethod is set by Method.NewClient.
+	restrictedMethod string
 	// maxHandshakeCount lets a test replace computeHandshakeLimit.
 	maxHandshakeCount int
 	// switchTimeout lets a test replace the constant.
@@ -111,6 +113,8 @@ type Transport struct {
 	callClient     atomic.Pointer[http.Transport]
 	callListener   *connectionQueue
 	refusalLog     rate.Sometimes
+
+	restrictedMethods sync.Map // method name to true
 
 	mu                sync.Mutex
 	peerDownCallbacks []func(base.NodeID)

@@ -1,15 +1,21 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
+
+// handOverConfirmationTimeout bounds the wait of one process of a removed node for the leaders of its groups.
+const handOverConfirmationTimeout = time.Minute
 
 func (n *Node) getCoordinatorID() (id base.NodeID) {
 	if current := n.Member.GetTopology(); current != nil {
@@ -52,11 +58,21 @@ func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 }
 
 // finishRemoval runs after the log and the engine have closed. It returns no error for the removal itself,
-// so that a supervisor does not restart the server.
-func (n *Node) finishRemoval() error {
+// so that a supervisor restarts the server only to repeat an unconfirmed hand-over.
+func (n *Node) finishRemoval(ctx context.Context) error {
+	confirmationContext, cancel := context.WithTimeout(ctx, handOverConfirmationTimeout)
+	defer cancel()
+	options := transport.Options{Dial: n.Environment.Dial, LookupHost: n.Environment.LookupHost, Certificates: n.Security.Certificates}
+	if err := identity.ConfirmHandOver(confirmationContext, n.Directory, options, n.Config.JoinAddresses, n.Logger); err != nil {
+		if ctx.Err() == nil {
+			return err
+		}
+		n.Logger.Warn(err.Error())
+		return nil
+	}
 	if !identity.IsHandedOver(n.Directory) {
 		n.Logger.Warn("stopped, because this node was removed from the cluster; its data directory may hold the only copy of writes " +
-			"that a restore or a rollback dropped, so read it with `stillpoint node dump` before deleting it")
+			"that a restore, a recovery or a rollback dropped, so read it with `stillpoint node dump` before deleting it")
 		return nil
 	}
 	n.Logger.Warn("stopped, because this node was removed from the cluster; to join as a new node, start on an empty data directory, " +

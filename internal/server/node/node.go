@@ -148,7 +148,7 @@ func Run(ctx context.Context, config Config, environment Environment) error {
 		n.Logger.Error("quarantined this node's state; it restarts as a new node and its shards are rebuilt from their other replicas", "cause", err, "path", path)
 		return ErrQuarantined
 	case errors.Is(err, system.ErrRemoved):
-		return n.finishRemoval()
+		return n.finishRemoval(ctx)
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
 		return nil
 	}

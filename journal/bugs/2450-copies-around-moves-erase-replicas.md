@@ -22,7 +22,7 @@ The first attempt asked only the target replicas for that confirmation. The test
 - A removed node erased its directory on the word of a later topology. It now keeps a replica whose move it has not seen, if its disk is a copy or the replica was the only voter.
   For the other replicas, see [bug 2511](2511-removed-nodes-erase-the-last-replicas-on-volume-snapshots.md).
 - Replicas that a recovery or a restore replaces are already saved (`MustSaveReplica`). Staged groups have no acknowledged write.
-- Quarantined state is erased after its own node has left the topology, which takes a rebuild in the running cluster, or after a leader's confirmation.
+- For quarantined state, see [bug 2610](2610-quarantined-last-copy-is-erased-after-a-move.md).
 
 **Tests.** membership `TestRecoveryContinuesFromTheSourceOfAMoveWhoseReceiverWasCopiedBefore` and `TestCopyOfARemovedNodeKeepsItsReplicas`;
 multiraft `TestSuspendedReplicasElectNoLeaderUntilTheyAreResumed`; reform `TestRecoveryContinuesFromDisksOfBothSidesOfAMove`.

@@ -49,12 +49,15 @@ func isHandOverReplaced(current *topology.Topology, node base.NodeID, request id
 	return !slices.Contains(current.RemovedNodes, node)
 }
 
-// listGroupsWithLeader returns those of groups, all of which current must have, whose leader confirms an intact replica.
+// listGroupsWithLeader returns those of groups whose leader confirms an intact replica.
 func (r *Reconciler) listGroupsWithLeader(ctx context.Context, current *topology.Topology, groups []base.GroupID) (confirmed []base.GroupID) {
 	var checks errgroup.Group
 	checks.SetLimit(leaderCheckConcurrency)
 	hasLeader := make([]bool, len(groups))
 	for index, group := range groups {
+		if !current.HasGroup(group) {
+			continue
+		}
 		checks.Go(func() error {
 			if slices.Contains(listPossibleLeaders(current, group.Shard()), r.GetID()) && ctx.Err() == nil {
 				hasLeader[index], _ = r.handleMajorityCheck(ctx, majorityRequest{group, anyMajority})

@@ -301,11 +301,11 @@ func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState)
 	// A cluster that was rolled back to before the node joined has not assigned its id, or has given it to another node.
 	wasForgotten := id > current.LastNodeID || current.GetNode(id) != nil && current.GetNode(id).Token != state.Identity.Token
 	return wasForgotten || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
-		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
+		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm || hasLaterRecovery(current, cached, id)
 }
 
-// eraseQuarantine erases each state whose node has left the topology after all of its groups had a
-// majority without it. It returns the states whose nodes have not left yet.
+// eraseQuarantine starts the erasure of each state whose node has left the topology.
+// It returns the states whose nodes have not left yet.
 func (r *Reconciler) eraseQuarantine(current *topology.Topology, states []datadir.QuarantinedState) []datadir.QuarantinedState {
 	return slices.DeleteFunc(states, func(state datadir.QuarantinedState) bool {
 		isNeeded := slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
@@ -315,16 +315,7 @@ func (r *Reconciler) eraseQuarantine(current *topology.Topology, states []datadi
 		if isNeeded {
 			return false
 		}
-		if mayHaveLastCopy(current, state) {
-			r.Logger.Warn("keeping quarantined state, which may have writes that a recovery, a restore or a rollback has dropped; delete it when they are not needed", "path", state.Path)
-			return true
-		}
-		r.Routines.Go(func() {
-			r.Logger.Info("erasing quarantined state, because its shards are rebuilt", "path", state.Path)
-			if err := r.Config.Directory.GetFileSystem().RemoveAll(state.Path); err != nil {
-				r.Logger.Warn("cannot erase quarantined state", "error", err)
-			}
-		})
+		r.Routines.Go(func() { r.eraseAfterConfirmation(state) })
 		return true
 	})
 }

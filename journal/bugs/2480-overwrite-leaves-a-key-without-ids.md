@@ -11,7 +11,6 @@
 **Rejected.** Letting a refused try use nothing. `GUARDFAILED` is final for an id, and the id must be stored together with the write, so a client cannot know beforehand which try needs one.
 An id that is written after the commit is lost if the run is interrupted.
 
-**Limit.** No run finds the random id. Plain runs leave the key while all other ids are used, but once those expire, one can undo a later write of the value of `--to`.
-A bounded number of reads cannot find an unbounded number of ids. `TestKnownIssueRevertForgetsAnOverwriteWithARandomID` shows it.
+**Limit.** No run finds the random id. Plain runs leave the key while all other ids are used, but once those expire, one can undo a later write of the value of `--to`. That is bug 2620.
 
 **Tests.** `TestRevertOverwritesAKeyWhoseIDsAreAllUsed`, `TestRevertLeavesAKeyWhoseTryNoLaterRunCouldFind`.

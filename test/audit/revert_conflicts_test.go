@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/batchclient"
@@ -45,9 +45,10 @@ type revertFixture struct {
 	editRequest func(request []byte)
 }
 
-func newRevertFixture(t *testing.T, badTimeToLive time.Duration) *revertFixture {
+func newRevertFixture(t *testing.T, badTimeToLive time.Duration, serverArguments ...string) *revertFixture {
 	t.Parallel()
-	f := &revertFixture{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 1}), t: t}
+	options := devcluster.Options{NodeCount: 1, ShardCount: 1, ServerArguments: func(int) []string { return serverArguments }}
+	f := &revertFixture{Cluster: clustertest.Start(t, options), t: t}
 	f.client = f.NewClient()
 	source, err := repository.Open(t.Context(), f.Repository, repository.Options{})
 	f.Must(err)
@@ -301,20 +302,36 @@ func TestRevertLeavesAKeyWhoseTryNoLaterRunCouldFind(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRevertForgetsAnOverwriteWithARandomID(t *testing.T) {
-	f := newRevertFixture(t, 0)
+func TestRevertRemembersAnOverwriteWithARandomIDAfterTheOtherIDsHaveExpired(t *testing.T) {
+	f := newRevertFixture(t, 0, "--transaction-retention=1h")
 	f.useAllIDs()
 	f.revertKeys(func() {})
-	// The next run gets unused ids, which is the state after the expiry of all but the random one.
-	f.editRequest = func(request []byte) { copy(request, bytes.ReplaceAll(request, []byte("revert:"), []byte("REVERT:"))) }
-	f.Overwrites = false
+	// The next runs get unused ids for all numbered tries and markers, which is the state after their expiry.
+	numberedID := regexp.MustCompile(`revert(:[0-9a-f]+:m?[0-9]+\r\n)`)
+	f.editRequest = func(request []byte) { copy(request, numberedID.ReplaceAll(request, []byte("REVERT$1"))) }
+	f.From.Manifest.CutTime, f.To.Manifest.CutTime = f.From.Manifest.CutTime.Add(-time.Hour), f.To.Manifest.CutTime.Add(-time.Hour)
+	f.Selection.Prefixes, f.Overwrites = nil, false
 	f.Must(f.client.Set(t.Context(), "key:4", "bad", 0).Err())
-	f.revertKeys(func() {})
-	var violation error
-	if value := f.client.Get(t.Context(), "key:4").Val(); value != "bad" {
-		violation = fmt.Errorf("the write that followed the revert became %q", value)
+	if result, value := f.revertKeys(func() {}), f.client.Get(t.Context(), "key:4").Val(); value != "bad" || result.ExhaustedKeyCount != 1 || result.RevertedKeyCount != 19 {
+		t.Errorf("value = %q with the result %+v, expected the write that followed the revert as a conflict, and 19 reverted keys", value, result)
 	}
-	testkit.ExpectFailure(t, violation, `^the write that followed the revert became "good"$`)
+	f.Overwrites = true
+	if result, value := f.revertKeys(func() {}), f.client.Get(t.Context(), "key:4").Val(); value != "good" || result.OverwrittenKeyCount != 1 {
+		t.Errorf("value with Overwrites = %q with the result %+v, expected good as an overwritten conflict", value, result)
+	}
+}
+
+func TestRevertReadsNoTimeMarkerWithinTheRetentionOfItsCuts(t *testing.T) {
+	f := newRevertFixture(t, 0)
+	timeMarkerID := regexp.MustCompile(`revert:[0-9a-f]+:t`)
+	f.editRequest = func(request []byte) {
+		if id := timeMarkerID.Find(request); id != nil {
+			t.Errorf("a request has the id %q, expected no time marker", id)
+		}
+	}
+	if result := f.revertKeys(func() {}); result.RevertedKeyCount != 20 {
+		t.Errorf("result = %+v, expected 20 reverted keys", result)
+	}
 }
 
 func TestRevertRemembersALaterRunAfterTheIDOfTheFirstHasExpired(t *testing.T) {

@@ -40,8 +40,8 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 		name   string
 		format func() string
 	}{
-		{"Server", newFormatter("redis_version:%s\nserver_name:stillpoint\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\nnode_id:%d\n",
-			protocolLevel, os.Getpid(), int(time.Since(server.startTime).Seconds()), server.Membership.GetID())},
+		{"Server", newFormatter("redis_version:%s\nserver_name:stillpoint\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\nnode_id:%d\ntransaction_retention_millis:%d\n",
+			protocolLevel, os.Getpid(), int(time.Since(server.startTime).Seconds()), server.Membership.GetID(), server.Info.TransactionRetention.Milliseconds())},
 		{"Clients", newFormatter("connected_clients:%d\nmaxclients:%d\nblocked_clients:0\n", server.CountConnections(), server.Limits.MaxConnectionCount)},
 		{"Memory", server.formatMemorySection},
 		{"Persistence", newFormatter("loading:%d\n", loading)},

@@ -32,6 +32,8 @@ const (
 // InfoSource is what INFO needs to know about the rest of the node.
 type InfoSource struct {
 	MemoryBytes int64
+	// TransactionRetention tells `revert` when the ids of earlier runs can have expired.
+	TransactionRetention time.Duration
 	// EstimateKeys is kv.Service.EstimateKeys. It is called only after Attach.
 	EstimateKeys func(ctx context.Context, generation base.Generation, sampleBytes int64, reportPartial func(kv.KeyEstimate)) (kv.KeyEstimate, error)
 }

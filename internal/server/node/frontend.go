@@ -26,7 +26,7 @@ func (n *Node) listenForClients() {
 		Membership: n.Member, Transport: n.Transport, FileSystem: n.Environment.FileSystem, CoveragePath: n.Directory.GetPath("scan-coverage"),
 		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
 		Info: frontend.InfoSource{
-			MemoryBytes: n.Config.MemoryBytes,
+			MemoryBytes: n.Config.MemoryBytes, TransactionRetention: n.Config.TransactionRetention,
 			EstimateKeys: func(ctx context.Context, generation base.Generation, sampleBytes int64, reportPartial func(kv.KeyEstimate)) (kv.KeyEstimate, error) {
 				return n.Store.EstimateKeys(ctx, generation, sampleBytes, reportPartial)
 			},

@@ -36,6 +36,8 @@ type changedKey struct {
 	tryNumber, markerNumber int
 	// ownMarkers has a bit for the number of each marker that this run has written.
 	ownMarkers uint
+	// hasTimeMarker is set if readTimeMarkers has found one, and hasOwnTimeMarkers once this run has written its own.
+	hasTimeMarker, hasOwnTimeMarkers bool
 	// refusalCount counts the transactions with this key in which a guard has failed, or whose id another run has used.
 	refusalCount int
 }

@@ -104,7 +104,7 @@ func (p *pass) readStates(ctx context.Context, keys []*changedKey) error {
 			key.state = stateConflict // Even the state of Options.To is a client's write, which the conflicts file must have.
 		case key.wasReverted:
 			key.state = stateRevertedEarlier
-		case isBad && key.hasUnusedIDs():
+		case isBad && !key.mayHaveRandomID():
 			key.state = stateBad
 		default:
 			key.state = stateConflict

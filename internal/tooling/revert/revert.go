@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -58,7 +59,7 @@ type Result struct {
 	EarlierKeyCount int64 `json:"earlier_key_count"`
 	// OverwrittenKeyCount counts the reverted keys that were conflicts.
 	OverwrittenKeyCount int64 `json:"overwritten_key_count"`
-	// ExhaustedKeyCount counts the keys of ConflictKeyCount that have no unused transaction id.
+	// ExhaustedKeyCount counts the keys of ConflictKeyCount whose transaction ids earlier runs have all used.
 	ExhaustedKeyCount int64 `json:"-"`
 	// NetChange is what the reverted keys add to the sum of all integer values.
 	NetChange big.Int `json:"-"`
@@ -92,6 +93,7 @@ type pass struct {
 	isDryRun     bool
 	nonce        string
 	clock        clusterClock
+	retention    time.Duration
 	limiter      *rate.Limiter
 	batchPermits *semaphore.Weighted
 
@@ -103,6 +105,9 @@ type pass struct {
 func (p *pass) run(ctx context.Context) (result *Result, err error) {
 	if p.clock, err = readClusterClock(ctx, p.client); err != nil {
 		return &p.result, err
+	}
+	if p.retention, err = p.client.ReadTransactionRetention(ctx); err != nil {
+		return &p.result, fmt.Errorf("read --transaction-retention of the cluster: %w", err)
 	}
 	p.limiter, p.batchPermits = rate.NewLimiter(rate.Limit(p.KeysPerSecond), min(p.KeysPerSecond, maxBatchKeyCount)), semaphore.NewWeighted(maxBatchCount)
 	if p.isDryRun {
@@ -212,7 +217,7 @@ func (p *pass) countKeys(keys []*changedKey) {
 			result.EarlierKeyCount++
 		case !p.needsWrite(key):
 			result.ConflictKeyCount++
-			if !key.hasUnusedIDs() {
+			if key.mayHaveRandomID() {
 				result.ExhaustedKeyCount++
 			}
 		default:

@@ -19,7 +19,7 @@ import (
 const (
 	// minReadTryCount is how many tries of a key are read even behind an unused one.
 	minReadTryCount = 4
-	// maxMarkerCount and maxTryCount bound the ids of a key. Without an unused one, only Options.Overwrites writes the key, with a random id.
+	// maxMarkerCount and maxTryCount bound the ids of a key. Without an unused one, only Options.Overwrites writes the key, with a random id and time markers.
 	maxMarkerCount = 4
 	maxTryCount    = minReadTryCount + maxMarkerCount*maxRefusalCount
 
@@ -41,6 +41,9 @@ func (k *changedKey) hasUnusedIDs() bool {
 	return k.tryNumber < maxTryCount && (!k.needsMarker() || k.markerNumber < maxMarkerCount)
 }
 
+// mayHaveRandomID reports whether an earlier run may have reverted the key with an id that no run finds.
+func (k *changedKey) mayHaveRandomID() bool { return !k.hasUnusedIDs() || k.hasTimeMarker }
+
 // trySearch is the state of readTries for one key.
 type trySearch struct {
 	key *changedKey
@@ -49,7 +52,7 @@ type trySearch struct {
 	tries, markers []*batchclient.Request
 }
 
-// readTries sets wasReverted, tryNumber and markerNumber of keys.
+// readTries sets wasReverted, tryNumber, markerNumber and hasTimeMarker of keys.
 func (p *pass) readTries(ctx context.Context, keys []*changedKey) error {
 	if !p.ClusterVersion.Supports(base.FeatureTransactionStatus) {
 		return nil
@@ -75,7 +78,7 @@ func (p *pass) readTries(ctx context.Context, keys []*changedKey) error {
 		}
 		searches = remaining
 	}
-	return nil
+	return p.readTimeMarkers(ctx, keys)
 }
 
 func (p *pass) newStatusRequests(key *changedKey, numberPrefix string, startNumber, endNumber int) (requests []*batchclient.Request) {
@@ -109,15 +112,19 @@ func (s trySearch) applyReplies() (startNumber, endNumber int) {
 	return startNumber, endNumber
 }
 
+// newMarker returns a TXN whose guards contradict each other, so that it stores only its id, and no feed lists it.
+func (p *pass) newMarker(key *changedKey, numberPrefix string, number int) *batchclient.Request {
+	marker := p.newIDRequest("txn", key, numberPrefix, number, "write the keys")
+	marker.Arguments, marker.HasSharedID = append(marker.Arguments, "ifexists", key.name, "ifabsent", key.name, "del", key.name), true
+	return marker
+}
+
 // writeMarkers uses a marker of each of keys that needs one. A marker that another run uses first is just as recent.
 func (p *pass) writeMarkers(ctx context.Context, keys []*changedKey) error {
 	var markers []*batchclient.Request
 	for _, key := range keys {
 		if key.needsMarker() && key.hasUnusedIDs() {
-			marker := p.newIDRequest("txn", key, markerPrefix, key.markerNumber, "write the keys")
-			// The guards contradict each other, so the transaction stores only its id, and no feed lists it.
-			marker.Arguments, marker.HasSharedID = append(marker.Arguments, "ifexists", key.name, "ifabsent", key.name, "del", key.name), true
-			markers, key.ownMarkers = append(markers, marker), 1<<key.markerNumber
+			markers, key.ownMarkers = append(markers, p.newMarker(key, markerPrefix, key.markerNumber)), 1<<key.markerNumber
 		}
 	}
 	return p.client.SendRequests(ctx, markers)
@@ -128,6 +135,9 @@ func (p *pass) writeMarkers(ctx context.Context, keys []*changedKey) error {
 func (p *pass) writeKeys(ctx context.Context, keys []*changedKey) error {
 	const description = "write the keys"
 	if err := p.writeMarkers(ctx, keys); err != nil {
+		return err
+	}
+	if err := p.writeTimeMarkers(ctx, keys); err != nil {
 		return err
 	}
 	transactions := make([]*batchclient.Request, len(keys))

@@ -13,7 +13,7 @@ so `@now` in the former repository gave old data (3 of 3).
 **Wrong guess.** Waiting for the observation alone left the clone that cannot read the repository. It also failed one of ten runs of the test, in which the move came between the observation and the claim.
 
 **Cost.** A move waits up to 12.5 s after a crash of all nodes, and up to 20 s if the former repository hangs then. A coordinator that takes over just after a move records it 12.5 s later.
-At 1 s for each request to S3, such a move took 37 to 44 s, and `@now` in the former repository then still gave the old cut (3 of 3 runs), as after any unrecorded move.
+At 1 s for each request to S3, such a move took 37 to 44 s, and `@now` in the former repository then still gave the old cut (3 of 3 runs), which is bug 2621.
 An original that is silent for that long is still fenced, which is the known issue of a clone beside a stopped cluster.
 
 **Tests.** membership `TestCloneThatLeavesAnUnreadRepositoryWritesThereOnlyOnceItsOriginalHasStopped`; audit `TestTimeIsRefusedAfterAMoveThatFollowsACrash`.

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -50,6 +51,30 @@ func TestTimeIsRefusedAfterAMoveThatFollowsACrash(t *testing.T) {
 	cluster.Must(cluster.Nodes()[0].Start())
 	cluster.MustBecomeHealthy()
 	cluster.MustRunAdmin("snapshot", "settings", "--repository", current)
+	expectTimeRefusals(t, cluster.Repository, current)
+}
+
+func TestTimeIsRefusedOnceARepositoryThatFailedDuringAMoveReturns(t *testing.T) {
+	t.Parallel()
+	cluster, current := clustertest.Start(t, devcluster.Options{NodeCount: 1}), filepath.Join(t.TempDir(), "current")
+	cluster.MustCreateSnapshot()
+	offlinePath, linkPath := cluster.Repository+".offline", cluster.Repository+".link"
+	cluster.Must(cluster.Nodes()[0].Terminate())
+	cluster.Must(errors.Join(os.Rename(cluster.Repository, offlinePath), os.WriteFile(cluster.Repository, nil, 0o600), cluster.Nodes()[0].Start()))
+	clustertest.WaitUntil(t, func() error {
+		_, err := cluster.RunAdmin(t.Context(), "snapshot", "settings", "--repository", current)
+		return err
+	})
+	cluster.MustCreateSnapshot()
+	// The notice must also outlast the coordinator's term.
+	cluster.Must(cluster.Nodes()[0].Terminate())
+	cluster.Must(errors.Join(os.Symlink(offlinePath, linkPath), os.Rename(linkPath, cluster.Repository), cluster.Nodes()[0].Start()))
+	clustertest.WaitUntil(t, func() error {
+		if _, err := cluster.Run(t.Context(), "snapshot", "dump", "@now", "--repository", cluster.Repository); err == nil {
+			return errors.New("@now selects the last cut of the former repository")
+		}
+		return nil
+	})
 	expectTimeRefusals(t, cluster.Repository, current)
 }
 

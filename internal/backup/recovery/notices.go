@@ -19,8 +19,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
-// noticeInterval is how soon a failed notice is repeated, and a change of series is noticed.
-const noticeInterval = time.Second
+const (
+	// noticeInterval is how soon a failed notice is repeated, and a change of series is noticed.
+	noticeInterval = time.Second
+	// lateNoticePrefix replaces reform.UnwrittenNoticePrefix for a notice that only a selection by time in a former repository needs.
+	lateNoticePrefix = "recovery/late-notices/"
+)
 
 // recordNotices runs until ctx ends. It writes the notices concurrently, so that a hung repository delays no other.
 func (s *Service) recordNotices(ctx context.Context, coordinator *cluster.Coordinator) {
@@ -29,11 +33,12 @@ func (s *Service) recordNotices(ctx context.Context, coordinator *cluster.Coordi
 		changed := s.Member.Changes()
 		queueErr := s.queueNotices(ctx, coordinator)
 		unwritten, err := coordinator.List(reform.UnwrittenNoticePrefix)
-		if err := cmp.Or(queueErr, err); err != nil {
+		late, lateErr := coordinator.List(lateNoticePrefix)
+		if err := cmp.Or(queueErr, err, lateErr); err != nil {
 			s.Logger.Debug("cannot queue a notice for the repository yet", "error", err)
 			changed = nil
 		}
-		for _, document := range unwritten {
+		for _, document := range append(unwritten, late...) {
 			id := system.Condition{Key: document.Key, Version: document.Version}
 			if _, isActive := activeVersions.LoadOrStore(id, true); !isActive {
 				go func() {
@@ -79,21 +84,32 @@ func (s *Service) queueNotices(ctx context.Context, coordinator *cluster.Coordin
 }
 
 // flushNotice writes a document of queueNotices to the repository that its key names, and deletes it. A former
-// repository may be lost for good, so its notice is dropped once no node needs it.
+// repository may be lost for good, so its notice becomes a late one once no node needs it.
 func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordinator, document system.Document) error {
 	var notice witness.Notice
 	if err := json.Unmarshal(document.Value, &notice); err != nil {
 		return err
 	}
-	series, location, _ := strings.Cut(strings.TrimPrefix(document.Key, reform.UnwrittenNoticePrefix), "/")
+	name, isLate := strings.CutPrefix(strings.TrimPrefix(document.Key, reform.UnwrittenNoticePrefix), lateNoticePrefix)
+	series, location, _ := strings.Cut(name, "/")
 	notice.ClusterID, notice.StoredIn = series, location
-	if writeErr := s.writeNotice(ctx, location, notice); writeErr != nil {
+	update := system.Update{Conditions: []system.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}}
+	writeErr := s.writeNotice(ctx, location, notice)
+	if errors.Is(writeErr, witness.ErrClaimedByOther) {
+		writeErr = s.writeNotice(ctx, location, notice) // The first observation may have seen this cluster's own last claim.
+	}
+	switch {
+	case writeErr == nil:
+	case !isLate:
 		newest, err := coordinator.LoadNotice()
 		if err != nil || series == newest.ClusterID && location == newest.Repository || len(coordinator.ListOutdatedVoters(ctx)) > 0 {
 			return writeErr
 		}
+		update.Puts = []system.Put{{Key: lateNoticePrefix + name, Value: document.Value}}
+	case !errors.Is(writeErr, witness.ErrClaimedByOther): // A clone gives up the repository of its running original.
+		return writeErr
 	}
-	return coordinator.Update(system.Update{Conditions: []system.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}})
+	return coordinator.Update(update)
 }
 
 // writeNotice omits a notice for a series that the cluster has left to another one.

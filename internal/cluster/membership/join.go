@@ -63,8 +63,10 @@ type Joiner struct {
 	prober *health.Prober
 	// unlistedInviter holds the result of the last recordInviter that had one.
 	unlistedInviter atomic.Pointer[unlistedInviter]
-	openTime        time.Time
-	joinReply       system.CompressionCache
+	// seedClusterID is the cluster on which the --join addresses last agreed, or nil if they did not.
+	seedClusterID atomic.Pointer[string]
+	openTime      time.Time
+	joinReply     system.CompressionCache
 	// adoptMutex lets only one topology be adopted.
 	adoptMutex sync.Mutex
 

@@ -33,9 +33,19 @@ func (j *Joiner) joinIfSeedsAgree(ctx context.Context, address string, request r
 	})
 	for index, other := range others {
 		if errs[index] == nil && other.ClusterID != candidate.ClusterID {
+			j.seedClusterID.Store(nil)
 			return nil, fmt.Errorf("the --join addresses belong to different clusters: %s at %s, and %s at %s; correct --join, or give --cluster",
 				candidate.ClusterID, address, other.ClusterID, seeds[index])
 		}
 	}
+	j.seedClusterID.Store(&candidate.ClusterID)
 	return requestJoin(ctx, j.Transport, address, request)
+}
+
+// GetJoiningClusterID returns the id of the cluster that this server joins once that admits it, or "" if it knows none.
+func (j *Joiner) GetJoiningClusterID() string {
+	if id := j.seedClusterID.Load(); id != nil {
+		return *id
+	}
+	return j.Config.ClusterID
 }

@@ -272,7 +272,7 @@ func (c *Client) send(ctx context.Context, method, baseURL, target string, body 
 	if response.StatusCode == http.StatusOK {
 		return body, response.Header, nil
 	}
-	statusErr := &statusError{status: response.StatusCode}
+	statusErr := &statusError{status: response.StatusCode, joiningClusterID: response.Header.Get(joiningClusterHeader)}
 	if bytes.Contains(body, []byte("HTTP request to an HTTPS server")) {
 		statusErr.Message = "the admin port uses TLS; give --tls-ca"
 	} else if json.Unmarshal(body, statusErr) != nil || statusErr.Message == "" {

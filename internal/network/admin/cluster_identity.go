@@ -16,6 +16,8 @@ import (
 const (
 	// clusterHeader names the node's cluster in a response, and the intended cluster in a request.
 	clusterHeader = "Stillpoint-Cluster"
+	// joiningClusterHeader names the cluster that an empty server waits to join, when it refuses a request.
+	joiningClusterHeader = "Stillpoint-Joining-Cluster"
 	// identificationDelay is how much longer than the first address the others may take to name their cluster.
 	identificationDelay = 250 * time.Millisecond
 )
@@ -34,6 +36,9 @@ func (s *Server) refuseOtherClusters(next http.Handler) http.Handler {
 		case expected == "" || strings.EqualFold(expected, clusterID):
 			next.ServeHTTP(writer, request)
 		case clusterID == "":
+			if s.options.GetJoiningClusterID != nil {
+				writer.Header().Set(joiningClusterHeader, s.options.GetJoiningClusterID())
+			}
 			writeError(writer, Errorf(ErrUnavailable, "this node is in no cluster, expected cluster %s", expected))
 		default:
 			if request.Method == http.MethodPost {

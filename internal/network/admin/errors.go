@@ -42,6 +42,8 @@ type statusError struct {
 	Message string `json:"error"`
 	status  int
 	cause   error
+	// joiningClusterID is the joiningClusterHeader of a response.
+	joiningClusterID string
 }
 
 func (e *statusError) Error() string { return e.Message }

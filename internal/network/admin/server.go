@@ -46,6 +46,8 @@ type Options struct {
 	GetCoordinator func() base.NodeID
 	// GetClusterID returns the id of the node's cluster, or "" before it has joined one.
 	GetClusterID func() string
+	// GetJoiningClusterID returns the id of the cluster that a node without one waits to join, or "". It may be nil.
+	GetJoiningClusterID func() string
 	// ListAdminAddresses returns the admin addresses of the cluster's present and former nodes. It may be nil.
 	ListAdminAddresses func() NodeAddresses
 	// UpdateRequestLog atomically edits the coordinator's recent requests, oldest first. It may be nil.

@@ -17,7 +17,8 @@ import (
 )
 
 // Without ClientOptions.ClusterID, the cluster that answers may be the one behind a stale address, while the intended one
-// is down. A silent address is therefore accepted only if the answering cluster has, or had, a node there.
+// is down. A silent address is therefore accepted only if the answering cluster has, or had, a node there. An empty server
+// may be waiting for `init` of the intended cluster, so it is accepted only if it waits to join the answering one.
 
 // UnknownAddressAdvice precedes the cluster's id at the end of the error for an address that the cluster does not know.
 const UnknownAddressAdvice = "correct --admin, or give --cluster "
@@ -94,6 +95,9 @@ func (c *Client) probeSilentAddresses(ctx context.Context, indexes []int, isRequ
 	silentIndexes = syncutil.FilterConcurrently(indexes, func(index int) bool {
 		for {
 			err := c.probeNode(ctx, index).err
+			if refusal, isRefusal := errors.AsType[*statusError](err); isRefusal && strings.EqualFold(refusal.joiningClusterID, c.GetClusterID()) {
+				return false
+			}
 			if errors.Is(err, ErrWrongCluster) {
 				conflicts[index] = err
 			}

@@ -12,15 +12,16 @@ import (
 func (n *Node) serveAdmin() {
 	adminHost, _, _ := net.SplitHostPort(n.Config.AdminAddress)
 	n.Admin = admin.NewServer(admin.Options{
-		Security:           n.Security,
-		AllowedHosts:       []string{n.Config.AdvertiseHost, adminHost},
-		Transport:          n.Transport,
-		GetCoordinator:     n.getCoordinatorID,
-		GetClusterID:       n.getClusterID,
-		ListAdminAddresses: n.listAdminAddresses,
-		UpdateRequestLog:   (&requestLog{member: n.Member}).updateLog,
-		CheckReady:         n.checkReady,
-		RetryableErrors:    []error{system.ErrNotCoordinator},
+		Security:            n.Security,
+		AllowedHosts:        []string{n.Config.AdvertiseHost, adminHost},
+		Transport:           n.Transport,
+		GetCoordinator:      n.getCoordinatorID,
+		GetClusterID:        n.getClusterID,
+		GetJoiningClusterID: n.Member.GetJoiningClusterID,
+		ListAdminAddresses:  n.listAdminAddresses,
+		UpdateRequestLog:    (&requestLog{member: n.Member}).updateLog,
+		CheckReady:          n.checkReady,
+		RetryableErrors:     []error{system.ErrNotCoordinator},
 	})
 	n.Admin.SetStarting(true)
 	n.Member.HandleRoutes(n.Admin)

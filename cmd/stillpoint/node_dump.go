@@ -14,6 +14,8 @@ func newNodeDumpCommand() *cobra.Command {
 		Short: "Print the keys and values in a stopped node's data directory",
 		Long: `Print the keys of all replicas in a stopped node's data directory, in the format of "snapshot dump".
 Use it to recover writes that only this node has. For a quarantined state, give DIR/quarantine/TIME.
+For the tables of a discarded replica, give DIR/damaged/tables-of-NAME or DIR/replaced/tables-of-NAME.
+They lack its last writes, so each line has "is_uncertain".
 
 This is not a snapshot. It has every write in the node's log, also those that were never
 acknowledged, and can have part of a transaction. The output is complete only if the exit status is 0.

@@ -128,8 +128,8 @@ func (s *checkpointStore) load() {
 func (s *checkpointStore) createCheckpoint(policy CheckpointPolicy) error {
 	s.lastNumber++
 	created := &Checkpoint{FormatVersion: checkpointFormatVersion, Number: s.lastNumber, Generation: policy.Generation, Epoch: policy.Epoch}
-	err := s.linkGroups(created, s.getPath(created.Number, ""), func(listed listedGroup, stored descriptor) bool {
-		return !stored.isExpiryIndexIncomplete && !s.engine.hasDamagedFile(listed.space)
+	err := s.linkGroups(created, s.getPath(created.Number, ""), func(listed listedGroup, stored descriptor, readErr error) bool {
+		return readErr == nil && !stored.isExpiryIndexIncomplete && !s.engine.hasDamagedFile(listed.space)
 	})
 	if err == nil {
 		created.Files, err = s.listFiles(created.Number)
@@ -148,8 +148,9 @@ func (s *checkpointStore) createCheckpoint(policy CheckpointPolicy) error {
 	return nil
 }
 
-// linkGroups creates directory with the selected groups, and sets the Time and the Shards of checkpoint.
-func (s *checkpointStore) linkGroups(checkpoint *Checkpoint, directory string, isSelected func(listedGroup, descriptor) bool) error {
+// linkGroups creates directory with the selected groups, and sets the Time and the Shards of checkpoint. isSelected also
+// receives the error of reading the descriptor.
+func (s *checkpointStore) linkGroups(checkpoint *Checkpoint, directory string, isSelected func(listedGroup, descriptor, error) bool) error {
 	e := s.engine
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
@@ -158,10 +159,13 @@ func (s *checkpointStore) linkGroups(checkpoint *Checkpoint, directory string, i
 	var spans []pebble.CheckpointSpan
 	for _, listed := range e.listShardGroups(checkpoint.Generation) {
 		stored, _, err := readDescriptor(d, listed.space)
-		if err != nil || !isSelected(listed, stored) {
+		if errors.Is(err, pebble.ErrNotFound) || !isSelected(listed, stored, err) {
 			continue
 		}
-		checkpoint.Shards[stored.group.Shard()] = CheckpointShard{stored.applied.Index, stored.applied.Term, listed.space.getPrefix()}
+		if err != nil {
+			stored.applied = Applied{Index: listed.group.GetDurableIndex(), Term: listed.group.GetApplied().Term}
+		}
+		checkpoint.Shards[listed.group.id.Shard()] = CheckpointShard{stored.applied.Index, stored.applied.Term, listed.space.getPrefix()}
 		lower, upper := keyspaceRange{listed.space, listed.space}.encodeBounds()
 		spans = append(spans, pebble.CheckpointSpan{Start: lower, End: upper})
 	}

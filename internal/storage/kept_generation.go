@@ -44,7 +44,9 @@ func (e *Engine) KeepGeneration(generation base.Generation) error {
 	kept := &Checkpoint{FormatVersion: checkpointFormatVersion, Generation: generation}
 	err := errors.Join(fileSystem.RemoveAll(directory), e.flushGeneration(generation))
 	if err == nil {
-		err = e.checkpoints.linkGroups(kept, directory, func(listedGroup, descriptor) bool { return true })
+		// A read that fails now may not have marked its replica as damaged yet. One without a descriptor is marked since the start,
+		// so it is saved before its erasure.
+		err = e.checkpoints.linkGroups(kept, directory, func(listed listedGroup, _ descriptor, _ error) bool { return !listed.group.IsDescriptorLost() })
 	}
 	if err == nil {
 		data, _ := json.Marshal(kept) // Its only time is a reading of the clock.

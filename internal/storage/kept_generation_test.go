@@ -33,3 +33,20 @@ func TestKeptGenerationOutlastsItsGroupsAndARestartUntilItIsReleased(t *testing.
 		t.Errorf("error after the release = %v, expected %v", err, ErrNotKept)
 	}
 }
+
+func TestKeptGenerationHasAGroupWhoseStoredDescriptorIsUnreadable(t *testing.T) {
+	t.Parallel()
+	directory, id := t.TempDir(), base.NewGroupID(1, 1)
+	engine := mustOpenEngine(t, directory, Options{})
+	requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, id), 0, 10, nil), engine.Flush()))
+	flipBit(t, listFiles(directory, "*.sst")[0], 10) // The table has one data block.
+	cache := engine.pebbleOptions.Cache
+	cache.Reserve(int(cache.MaxSize()))() // The ingestion has cached that block.
+	requireNoError(t, engine.KeepGeneration(1))
+	requireNoError(t, engine.ReadKeptGeneration(1, func(reader *CheckpointReader) error {
+		if index := reader.Shards[1].Index; index != 1 {
+			t.Errorf("kept index = %d, expected 1", index)
+		}
+		return nil
+	}))
+}

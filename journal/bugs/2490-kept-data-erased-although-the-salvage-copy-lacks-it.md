@@ -19,7 +19,7 @@ The script now keeps 3,000 of 3,000 keys after the passing `EIO` or with a bad b
 again, but writes no further copy. The request has a new field, which only cluster version 5 sends.
 
 **Tests.** `TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease`, `TestReleaseWaitsForTheDumpOfAReplicaThatCannotReplayItsLog`,
-`TestDeletionOfADamagedSafetySnapshotGivesUpKeptDataThatCannotBeSaved`, `TestDumpOfAKeptReplicaRecordsAnyDamage`.
+`TestDeletionOfADamagedSafetySnapshotGivesUpKeptDataThatCannotBeSaved`.
 
 The second one failed once on a loaded machine, because the replica had been flushed and nothing was left to replay. The likely cause is a checkpoint: a node applies
 `--checkpoint-window 0` up to 2 s later. The shared set-up now restarts the node after that setting.

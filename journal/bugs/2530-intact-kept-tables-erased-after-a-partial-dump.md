@@ -9,11 +9,9 @@ the intact table with the other 3,000 was erased. With two bad blocks in one slo
 backward in each slot. A block of a sparse table spans all slots, so each seek fails, and the blocks between two bad ones are never read.
 
 **Fix.** A dump that has met any damage does not permit the release. The node writes what it could read, logs that the file can lack intact keys, and refuses. The kept files stay until
-`snapshot delete` of the safety snapshot gives them up. The dump itself is no more complete than before.
+`snapshot delete` of the safety snapshot gives them up. Bug 2531 made the dump itself complete.
 
 **Cost.** One bad block in a kept replica that has to be dumped keeps the replaced data on all nodes, and `node remove` waits, until the operator acts. A node remembers a wrong checksum until
 it restarts, so the retries do not read the replica again.
 
-**Tests.** `TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease` and `TestDumpOfAKeptReplicaRecordsAnyDamage`. Both expected the release after a wrong checksum before.
-
-**Still open.** A node forgets its dumps at a restart. An independent model saw a complete dump of 3,020 keys replaced by an empty one, after a restart with `EIO` on the kept table (2 of 2 runs).
+**Tests.** `TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease`, which expected the release after a wrong checksum before.

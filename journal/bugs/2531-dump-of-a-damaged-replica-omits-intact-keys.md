@@ -1,15 +1,27 @@
-# 2531: The dump of a damaged last replica omits intact keys (open)
+# 2531: The dump of a damaged last replica omitted intact keys
 
-**Found by** an independent model that checked the promises on the final code. 0.3.0 has the first two faults too.
+**Found by** an independent model that checked the promises on the final code. 0.3.0 has the fault too.
 
 **Symptom.** With one flipped bit in a table of 200 keys, `shard recover` erased the replica, and 593 of 3,200 acknowledged keys were neither dumped nor served, although their table was intact (2 of 2 runs).
-Two flipped bits in one slot lost 2,121 of 3,020. One in a dense table lost only the 8 keys of its block.
+Two flipped bits in one slot lost 2,121 of 3,020. A sparse bad block also made the dump of 3 MB take over 45 s.
 
-**Cause.** The dump scans the merged tables once from each end of a slot. A bad block of a sparse table hides the intact tables in its whole key range, and nothing reads between two bad blocks.
-Bug 2530 keeps the files of a kept generation after such a dump. A halted replica is still erased.
+**Cause.** The dump scanned Pebble's merged view once from each end of a slot. A bad block of a sparse table hides the intact tables in its whole key range, and nothing read between two bad blocks.
+Each slot read the bad block again, and Pebble then searches it for the flipped bit.
 
-**Related.** If the bad block holds the replica's descriptor, the dump fails at its pin of the change log, and `shard recover` never ends (3 of 3). A sparse bad block also makes the dump of 3 MB take over 45 s (4 of 4).
+**Fix.** `storage.SalvageReader` reads each table by itself, in one pass, and continues after a bad block at the separator of its index entry. If the footer, the properties or an index block
+is bad, it finds the data blocks by their checksums. It merges the tables in the order of their levels. A value gets `is_uncertain` if a bad block of a newer table spans its key and that table's filter does not exclude it.
+The replay of the log reads through the same reader, skips a command that contradicts the incomplete state, and from its first damaged read on marks each key that a command names, reads or writes.
+Marking only the writes of the command with that read was not enough: under the payment workload, 7 of 8,228 keys had wrong balances without a mark, because the outcome of a vote carries over to later commands.
 
-**Not tried.** After any damage, link the group's tables into `damaged/` before the erasure, or read each table by itself. The descriptor's case must wait for that, because its dump would be empty.
+After any damage, the replica's tables are linked beside the dump before the erasure, because an `EIO` can pass. `node dump` reads such a directory. Kept replicas use the same reader.
 
-**Test.** recovery `TestKnownIssueDumpOmitsTheIntactKeysBetweenTwoDamagedBlocks`, on a model of the blocks. The descriptor's case has none.
+`KeepGeneration` silently left out a replica whose descriptor it could not read, and relied on the report of that damage arriving before the erasure. It now keeps that replica.
+
+**Cost.** The erasure of a damaged replica frees no space until the operator deletes the linked tables. With a bad footer, the file is read twice.
+
+**Limits.** A table with both a bad index and a bad data block is dumped only up to that data block. The entries of the log after an unreadable one are not replayed. If a damaged block holds
+the vote of a pending transaction, its writes are missing, and its keys are not marked.
+
+**Tests.** On real processes, `TestDumpHasTheIntactKeysBehindASparseDamagedBlock` and `TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks`. In storage, `TestSalvageLosesOnlyTheKeysOfDamagedDataBlocks`, which flips bits throughout
+real tables, the other tests of its file, and `TestKeptGenerationHasAGroupWhoseStoredDescriptorIsUnreadable`. They replace two tests on models of the removed scan.
+`TestRecoverySavesTheKeysOfADamagedSurvivor` expected the damaged key to be absent. It now expects that key to have `is_uncertain` if it is present.

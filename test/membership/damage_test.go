@@ -136,12 +136,9 @@ func TestRecoverySavesTheKeysOfADamagedSurvivor(t *testing.T) {
 			c.Must(err)
 			dumpedValues := map[string][]byte{}
 			for line := range bytes.Lines(dump) {
-				entry := clustertest.DecodeJSON[struct {
-					Key   string
-					Value []byte `json:"value_base64"`
-				}](t, line)
-				if _, isRepeated := dumpedValues[entry.Key]; isRepeated || entry.Key == damagedKey {
-					t.Errorf("the dump has %s, which is repeated or unreadable", entry.Key)
+				entry := clustertest.DecodeJSON[dumpedLine](t, line)
+				if _, isRepeated := dumpedValues[entry.Key]; isRepeated || entry.Key == damagedKey && !entry.IsUncertain {
+					t.Errorf("the dump has %s, which is repeated, or unreadable and lacks is_uncertain", entry.Key)
 				}
 				dumpedValues[entry.Key] = entry.Value
 			}

@@ -23,7 +23,7 @@ type dumpBudget struct {
 	mutex sync.Mutex
 	// sizes makes the retry of a refused dump cheap.
 	sizes map[dumpID]byteCounter
-	// keptDumpErrors has each kept replica that has a file, and the keptState.readErr of that file.
+	// keptDumpErrors has each kept replica that this process has dumped, and the damage that the dump has met.
 	keptDumpErrors map[base.GroupID]error
 }
 

@@ -134,6 +134,13 @@ func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Re
 		groups = append(groups, base.NewGroupID(request.Generation, source.Shard))
 	}
 	if request.Pin, err = s.Engine.Pin(groups); err != nil {
+		for index, source := range sources {
+			if pin, err := s.Engine.Pin(groups[index : index+1]); err == nil {
+				pin.Close()
+			} else if errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) {
+				return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
+			}
+		}
 		return nil, err
 	}
 	defer request.Pin.Close()

@@ -10,8 +10,9 @@ import (
 )
 
 // HaltReplica stops applying entries to the damaged replica of group. It passes readState the logged entries,
-// committed or not, that continue the replica's state, up to the first one that cannot be read. Until readState returns, no
-// repair or removal changes that state, so readState has the exclusive use of the group's storage.Batch.
+// committed or not, that continue the replica's state, up to the first one that cannot be read. If the index of that state is
+// lost, it passes all logged entries. Until readState returns, no repair or removal changes that state,
+// so readState has the exclusive use of the group's storage.Batch.
 func (h *Host) HaltReplica(group base.GroupID, readState func(*ApplyTask) error) error {
 	defer h.replicas.lockLifecycle(group)()
 	task, err := h.loadHaltedEntries(group)
@@ -31,7 +32,11 @@ func (h *Host) loadHaltedEntries(group base.GroupID) (*ApplyTask, error) {
 		return nil, err
 	}
 	appliedIndex := max(hosted.storage.GetApplied().Index, bootstrapIndex)
+	isIndexUnknown := hosted.storage.IsDescriptorLost()
 	isRunning := h.run(func(core *Core) {
+		if isIndexUnknown {
+			appliedIndex = max(appliedIndex, core.replicas[group].log.compactedIndex)
+		}
 		if log := core.replicas[group].log; log.compactedIndex <= appliedIndex && appliedIndex < log.getLastIndex() {
 			locations, _ := log.sliceLocations(appliedIndex+1, log.getLastIndex(), math.MaxInt64)
 			task.locations, task.Applied.Index = slices.Clone(locations), log.getLastIndex()

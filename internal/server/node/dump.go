@@ -6,8 +6,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
@@ -25,6 +28,11 @@ import (
 // continues as the directory's owner.
 func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err error) {
 	if err := datadir.SwitchToOwner(dataDirectory); err != nil {
+		return err
+	}
+	if reader, err := storage.OpenLinkedTables(vfs.Default, dataDirectory); err == nil {
+		return dumpLinkedTables(ctx, reader, output)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	directory, identity, err := datadir.LockForReading(dataDirectory)
@@ -71,6 +79,16 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 		}
 	}
 	return errors.Join(err, lines.Flush())
+}
+
+// dumpLinkedTables marks each line as uncertain, because the tables lack the writes since their last flush.
+func dumpLinkedTables(ctx context.Context, reader *storage.SalvageReader, output io.Writer) error {
+	lines := bufio.NewWriter(output)
+	err := reader.Scan(nil, nil, nil, func(key, data []byte, _ bool) bool {
+		contents.WriteSalvagedValue(lines, key, data, true)
+		return ctx.Err() == nil
+	})
+	return errors.Join(err, ctx.Err(), lines.Flush())
 }
 
 func writeValues(ctx context.Context, reader storage.Reader, lines *bufio.Writer) (err error) {

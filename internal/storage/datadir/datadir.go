@@ -7,7 +7,7 @@
 //	current/origin*       tells the original files from a copy
 //	current/topology      cached topology; present once the node has joined
 //	current/log, engine   Raft log and storage engine, each with a file that names its owner
-//	damaged/              readable keys of damaged replicas that a shard recovery replaced
+//	damaged/              readable keys and tables of damaged replicas that a shard recovery replaced
 //	replaced/             keys of replicas whose shard had no majority when a restore replaced it
 //	quarantine/TIME/      a former current/, kept until its shards are rebuilt
 package datadir

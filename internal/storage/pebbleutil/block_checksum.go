@@ -16,11 +16,15 @@ const minPrecheckedBlockBytes = 16 << 10
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+func maskChecksum(checksum uint32) uint32 {
+	const maskRotation, maskDelta = -15, 0xa282ead8
+	return bits.RotateLeft32(checksum, maskRotation) + maskDelta
+}
+
 // checkBlockChecksum returns a corruption error unless contents, which were read at offset, end with their masked CRC-32C.
 func checkBlockChecksum(contents []byte, offset int64) error {
-	const maskRotation, maskDelta = -15, 0xa282ead8
 	checksumIndex := len(contents) - crc32.Size
-	computed := bits.RotateLeft32(crc32.Checksum(contents[:checksumIndex], castagnoliTable), maskRotation) + maskDelta
+	computed := maskChecksum(crc32.Checksum(contents[:checksumIndex], castagnoliTable))
 	if stored := binary.LittleEndian.Uint32(contents[checksumIndex:]); stored != computed {
 		return fmt.Errorf("%w: the block of %d bytes at offset %d has checksum %08x, expected %08x", pebble.ErrCorruption, len(contents), offset, computed, stored)
 	}

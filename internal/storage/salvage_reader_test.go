@@ -1,0 +1,197 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// A block has at most salvageBlockKeyCount of the values of salvageValueBytes.
+const salvageValueBytes, salvageBlockKeyCount = 500, 17
+
+// salvageModel has the values that a group should have.
+type salvageModel struct {
+	t      *testing.T
+	group  *Group
+	values map[string]string
+}
+
+// writeKeys sets every stride-th key below end, except that it deletes every fifth of those.
+func (m salvageModel) writeKeys(end, stride int) {
+	batch, index := m.group.NewBatch(), m.group.GetApplied().Index+1
+	random, value := rand.NewChaCha8([32]byte{byte(index)}), make([]byte, salvageValueBytes)
+	for number := 0; number < end; number += stride {
+		if key := formatKey(number); stride > 1 && number/stride%5 == 4 {
+			batch.Delete(key)
+			delete(m.values, string(key))
+		} else {
+			_, _ = random.Read(value) // It never fails.
+			batch.Set(key, value)
+			m.values[string(key)] = string(value)
+		}
+	}
+	requireNoError(m.t, batch.Commit(Applied{Index: index, Term: 1}))
+}
+
+// compareScan fails at a wrong value that is not uncertain. lostCount counts the keys whose current value the scan lacks.
+func (m salvageModel) compareScan(reader *SalvageReader, description string) (lostCount, uncertainCount int) {
+	m.t.Helper()
+	remaining := maps.Clone(m.values)
+	err := reader.Scan(nil, nil, nil, func(key, value []byte, isUncertain bool) bool {
+		if expected, exists := remaining[string(key)]; exists && expected == string(value) {
+			delete(remaining, string(key))
+		} else if !isUncertain {
+			m.t.Fatalf("%s: %s is outdated, deleted or repeated, and is not uncertain", description, key)
+		}
+		if isUncertain {
+			uncertainCount++
+		}
+		return true
+	})
+	if err != nil && !errors.Is(err, base.ErrCorrupt) || err == nil && len(remaining)+uncertainCount > 0 {
+		m.t.Fatalf("%s: error = %v with %d lost and %d uncertain keys", description, err, len(remaining), uncertainCount)
+	}
+	return len(remaining), uncertainCount
+}
+
+// createSalvageModel stores a compacted table with two versions of its keys, and two sparse tables above it.
+func createSalvageModel(t *testing.T, keyCount int, options Options) salvageModel {
+	engine := mustOpenEngine(t, t.TempDir(), options)
+	model := salvageModel{t, mustOpenGroup(t, engine, 1), map[string]string{}}
+	model.writeKeys(keyCount, 1)
+	requireNoError(t, engine.Flush())
+	pin, err := engine.Pin([]base.GroupID{1})
+	requireNoError(t, err)
+	model.writeKeys(keyCount, 3)
+	requireNoError(t, engine.Flush())
+	lower, upper := keyspaceRange{model.group.space, model.group.space}.encodeBounds()
+	requireNoError(t, engine.root.Compact(t.Context(), lower, upper, false))
+	pin.Close()
+	for _, stride := range [...]int{7, 11} {
+		model.writeKeys(keyCount, stride)
+		requireNoError(t, engine.Flush())
+	}
+	return model
+}
+
+func (m salvageModel) linkTables() (directory string) {
+	directory = filepath.Join(m.t.TempDir(), "tables")
+	requireNoError(m.t, m.group.Salvage(func(reader *SalvageReader) error {
+		return errors.Join(reader.LinkTables(directory), reader.LinkTables(directory))
+	}))
+	return directory
+}
+
+func mustOpenLinkedTables(t *testing.T, directory string) *SalvageReader {
+	reader, err := OpenLinkedTables(vfs.Default, directory)
+	requireNoError(t, err)
+	return reader
+}
+
+func TestSalvageLosesOnlyTheKeysOfDamagedDataBlocks(t *testing.T) {
+	t.Parallel()
+	model := createSalvageModel(t, 600, Options{})
+	directory := model.linkTables()
+	requireNoError(t, errors.Join(model.group.engine.DropGroup(1), model.group.engine.Close()))
+	paths := listFiles(directory, "*.sst")
+	if len(paths) < 3 {
+		t.Fatalf("tables = %v, expected at least 3", paths)
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		requireNoError(t, err)
+		// The index, the filter, the properties and the footer are at the end.
+		for distance := 1; distance <= int(info.Size()); distance += 7 + distance/12 {
+			offset := int(info.Size()) - distance
+			flipBit(t, path, offset)
+			description := fmt.Sprintf("offset %d of %d in %s", offset, info.Size(), path)
+			if lostCount, _ := model.compareScan(mustOpenLinkedTables(t, directory), description); lostCount > salvageBlockKeyCount || distance < 500 && lostCount > 0 {
+				t.Fatalf("%s: %d keys are lost, expected only those of one data block", description, lostCount)
+			}
+			flipBit(t, path, offset)
+		}
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		requireNoError(t, err)
+		flipBit(t, path, int(info.Size()/10))
+		flipBit(t, path, int(info.Size()*6/10))
+	}
+	limit := 2 * len(paths) * salvageBlockKeyCount
+	if lostCount, uncertainCount := model.compareScan(mustOpenLinkedTables(t, directory), "two blocks of each table"); lostCount == 0 || lostCount > limit || uncertainCount == 0 || uncertainCount > limit {
+		t.Errorf("%d keys are lost and %d uncertain, expected 1 to %d of each", lostCount, uncertainCount, limit)
+	}
+}
+
+func TestSalvageReadsTheDataBlocksOfADamagedSecondLevelIndex(t *testing.T) {
+	t.Parallel()
+	engine := mustOpenEngine(t, t.TempDir(), Options{})
+	model := salvageModel{t, mustOpenGroup(t, engine, 1), map[string]string{}}
+	model.writeKeys(29_000, 1)
+	requireNoError(t, engine.Flush())
+	levels, err := engine.root.SSTables(pebble.WithProperties())
+	requireNoError(t, err)
+	directory, damagedCount := model.linkTables(), 0
+	requireNoError(t, engine.Close())
+	for _, level := range levels {
+		for _, info := range level {
+			if info.Properties.IndexPartitions > 1 {
+				flipBit(t, filepath.Join(directory, info.BackingSSTNum.String()+".sst"), int(info.Properties.DataSize)+100)
+				damagedCount++
+			}
+		}
+	}
+	reader := mustOpenLinkedTables(t, directory)
+	if lostCount, _ := model.compareScan(reader, "index"); lostCount > 0 || reader.Damage == nil {
+		t.Errorf("%d keys are lost with Damage %v after damage in %d indexes, expected 0 with an error", lostCount, reader.Damage, damagedCount)
+	}
+}
+
+func TestSalvageAppliesMemtablesAndRangeTombstones(t *testing.T) {
+	t.Parallel()
+	model := createSalvageModel(t, 600, Options{})
+	batch := model.group.NewBatch()
+	batch.DiscardRange(formatKey(400), formatKey(500))
+	requireNoError(t, errors.Join(batch.Commit(Applied{Index: model.group.GetApplied().Index + 1, Term: 1}), model.group.engine.Flush()))
+	for number := 400; number < 500; number++ {
+		delete(model.values, string(formatKey(number)))
+	}
+	model.writeKeys(400, 13)
+	requireNoError(t, model.group.Salvage(func(reader *SalvageReader) error {
+		model.compareScan(reader, "no damage")
+		return reader.Damage
+	}))
+}
+
+func TestLinkedTablesHaveTheKeysThatAReadErrorHasHidden(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	model := createSalvageModel(t, 600, Options{FileSystem: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && isSSTable(operation.Path) {
+			return syscall.EIO
+		}
+		return nil
+	}))})
+	isFailing.Store(true)
+	requireNoError(t, model.group.Salvage(func(reader *SalvageReader) error {
+		if lostCount, _ := model.compareScan(reader, "EIO"); lostCount != len(model.values) || !errors.Is(reader.Damage, syscall.EIO) {
+			t.Errorf("%d keys are lost with Damage %v, expected %d with EIO", lostCount, reader.Damage, len(model.values))
+		}
+		return nil
+	}))
+	reader := mustOpenLinkedTables(t, model.linkTables())
+	model.compareScan(reader, "linked tables")
+	requireNoError(t, reader.Damage)
+}

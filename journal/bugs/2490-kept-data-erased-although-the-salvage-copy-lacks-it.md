@@ -18,7 +18,7 @@ The script now keeps 3,000 of 3,000 keys after the passing `EIO` or with a bad b
 **Cost.** With a lasting `EIO` or without space for the dump, the files stay and `node remove` waits until the operator acts. Each retry, at most one a minute in the end, reads the replica
 again, but writes no further copy. The request has a new field, which only cluster version 5 sends.
 
-**Tests.** `TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease`, `TestReleaseWaitsForTheDumpOfAReplicaThatCannotReplayItsLog`,
+**Tests.** `TestEveryNodeMustListItsReplicasOfAKeptGeneration`, `TestReadableKeysOfADamagedKeptReplicaAreSavedBeforeItsRelease`, `TestReleaseWaitsForTheDumpOfAReplicaThatCannotReplayItsLog`,
 `TestDeletionOfADamagedSafetySnapshotGivesUpKeptDataThatCannotBeSaved`.
 
 The second one failed once on a loaded machine, because the replica had been flushed and nothing was left to replay. The likely cause is a checkpoint: a node applies

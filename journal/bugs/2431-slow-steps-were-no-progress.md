@@ -11,3 +11,5 @@
 **Tests.** `TestSafetySnapshotCompletesAlthoughEachStepIsSlow` on real processes, and `TestRequestProgressesOnlyBeyondItsFurthestStepOrByte`.
 
 **Cost.** Clients are refused for as long as those steps take. The whole restore took 207 to 235 s on a busy machine, and 243 s with 0.3.0. That exceeds the script's 200 s, and was not shortened.
+
+No fixed wait causes that. With syncs of 1 ms, 0.5 s, 1 s and 2 s, the command took 1 s, 41 s, 100 s and 207 and 222 s: about 100 syncs in a row. 0.3.0 took 208 s beside it.

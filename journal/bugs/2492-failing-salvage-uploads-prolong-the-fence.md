@@ -10,5 +10,6 @@
 which includes the 12.5 s for cut-off nodes. With the 15 s of a safety snapshot for resends, they took 40 s and 39 s.
 
 **Cost.** Such a restore fails after an outage of the repository that it would have outlasted, and if each upload succeeds only after 13 s (2 of 2 runs; 11.5 s passes). The copy of a kept generation refuses no client, and keeps the long timeout.
+[Bug 2632](2632-slow-uploads-failed-a-salvage-copy.md) raised the 10 s to 15 s.
 
 **Test.** `TestUploadsOfASalvageCopyThatFailSlowlyEndTheFenceAfter30Seconds`.

@@ -23,9 +23,9 @@ const (
 	// salvageReadTimeout is how long the read of a salvage copy may make no progress.
 	salvageReadTimeout = 15 * time.Second
 	// salvageExportTimeout is the same for its export behind a fence. The resends of a failing upload are progress until it
-	// has waited salvageResendTimeout. That is less than for a safety snapshot, because the wait for cut-off nodes adds to the fence.
+	// has waited salvageResendTimeout. That includes the third try of a stalled part, which starts after 12 s.
 	salvageExportTimeout = 15 * time.Second
-	salvageResendTimeout = 10 * time.Second
+	salvageResendTimeout = 15 * time.Second
 )
 
 // errDamagedCopy means that a salvage copy was not read back intact.

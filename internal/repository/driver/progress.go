@@ -29,6 +29,7 @@ type resendLimitKey struct{}
 
 // WithResendProgressLimit returns a context in which the resends of an S3 request body are progress only until the request has
 // spent maxWaitDuration between its tries' last bytes and the next tries. The time that a slow link takes does not count.
+// A hedged request also keeps its stalled tries for that long, because a restart would leave a slow server too little time.
 func WithResendProgressLimit(ctx context.Context, maxWaitDuration time.Duration) context.Context {
 	return context.WithValue(ctx, resendLimitKey{}, maxWaitDuration)
 }

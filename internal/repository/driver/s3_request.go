@@ -125,6 +125,9 @@ func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrde
 	ctx = addResendBudget(ctx)
 	minStallTimeout, _ := ctx.Value(stallTimeoutKey{}).(time.Duration)
 	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: max(stallTimeout, minStallTimeout)}
+	if order == hedged {
+		request.minTryDuration, _ = ctx.Value(resendLimitKey{}).(time.Duration)
+	}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
 	for retryCount := 0; ; retryCount++ {
 		output, err = request.runTries(ctx)
@@ -157,7 +160,9 @@ type request[Output any] struct {
 	try                      func(context.Context) (Output, error)
 	order                    tryOrder
 	hedgeDelay, stallTimeout time.Duration
-	tryCount                 int
+	// minTryDuration postpones the cancellation of stalled tries. Further ones start beside them instead.
+	minTryDuration time.Duration
+	tryCount       int
 }
 
 // runTries runs one try, and further ones beside it while it is stalled. It returns the first result
@@ -186,7 +191,8 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 	defer ticker.Stop()
 	// Counting ticks keeps a pause of this process from looking like a stalled server.
 	var idleTime time.Duration
-	for idleTime < r.stallTimeout {
+	maxIdleTime := max(r.stallTimeout, r.minTryDuration)
+	for idleTime < maxIdleTime {
 		select {
 		case result := <-results:
 			runningCount--
@@ -198,8 +204,8 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 			if hasProgress.Swap(false) {
 				idleTime = 0
 			}
-			if r.order == hedged && idleTime >= r.hedgeDelay && r.tryCount < maxTryCount && idleTime < r.stallTimeout {
-				r.hedgeDelay *= 2
+			if r.order == hedged && idleTime >= r.hedgeDelay && r.tryCount < maxTryCount && idleTime < maxIdleTime {
+				r.hedgeDelay += min(r.hedgeDelay, r.stallTimeout)
 				startTry()
 			}
 		}

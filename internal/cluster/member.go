@@ -59,7 +59,7 @@ type Member struct {
 // newMember connects the parts of node.
 func newMember(node *system.Node) *Member {
 	m := &Member{Node: node, prober: health.NewProber(node), statusSections: make(map[string]StatusSection)}
-	node.ChooseRelay = m.prober.FindRelay
+	node.ChooseRelay, node.TrackLink = m.prober.FindRelay, m.prober.TrackLink
 	m.guard = identity.NewGuard(node)
 	m.joiner = membership.NewJoiner(node, m.prober)
 	m.joiner.VerifyAddress = m.guard.VerifyAddress

@@ -9,7 +9,6 @@ the operator acted, also after the link had healed. Without the dead link, it co
 
 **Fix.** The redo's calls from the coordinator to a node use a relay while the link is known to be dead.
 
-**Still open.** A link that dies in the 3 s before a late redo, or during it, is not known yet, and one call can use the redo's whole 30 s. The shards then refuse clients, and nothing wrong is served.
-The first version of the test showed that. `shard recover` also still needs a direct link to every survivor, and otherwise fails with that node's name.
+**The rest.** A link that dies during the redo was [bug 2630](2630-passing-fault-used-up-the-late-redo.md), and `shard recover` was [bug 2631](2631-shard-recover-needed-direct-links.md).
 
 **Test.** membership `TestVolumeSnapshotsAreCompletedAcrossADeadLink`.

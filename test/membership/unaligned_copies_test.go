@@ -32,6 +32,13 @@ type unalignedCopies struct {
 }
 
 func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
+	u := startClusterToCopy(t)
+	u.copyAroundTransaction(value)
+	return u
+}
+
+// startClusterToCopy returns a running cluster without copies.
+func startClusterToCopy(t *testing.T) unalignedCopies {
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 4, ReplicaCount: 1}, "faults")
 	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
 	voters := getStatus(t, c).SystemVoters
@@ -39,7 +46,6 @@ func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
 	u.laterNode = c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(voters, node.ID()) })]
 	u.keys = []string{findHashTag(c, u.laterNode.ID()), findHashTag(c, voters[0])}
 	u.unrelatedNode, u.otherKey = c.FindNode(voters[2]), findHashTag(c, voters[1])
-	u.copyAroundTransaction(value)
 	return u
 }
 

@@ -18,8 +18,26 @@ import (
 // Its shards may have served since the loss. It therefore leaves their running attempts to the commit protocol, and
 // overwrites no key on such a shard.
 
-// lateRedoTimeout bounds a late redo. Its shards then wait for the checksum round, or for the operator.
+// lateRedoTimeout bounds the tries of a late redo while every shard has a leader. Its shards then wait for the checksum
+// round, or for the operator. The operator can also end a late redo that is older than this.
 const lateRedoTimeout = 30 * time.Second
+
+// lateRedoTimer is the deadline of a late redo in one coordinator term. No further redo follows one that has timed out,
+// so an outage in which none can run must not count.
+type lateRedoTimer struct {
+	epoch    uint64
+	deadline time.Time
+}
+
+// getDeadline starts the timer for the redo with epoch, unless it is running.
+func (t *lateRedoTimer) getDeadline(epoch uint64) time.Time {
+	if t.epoch != epoch || t.deadline.IsZero() {
+		t.epoch, t.deadline = epoch, time.Now().Add(lateRedoTimeout)
+	}
+	return t.deadline
+}
+
+func (t *lateRedoTimer) reset() { *t = lateRedoTimer{} }
 
 // lateRedoStartMillis is the topology.PendingRedo.StartMillis of a late redo, whose shards may lack writes of any age.
 const lateRedoStartMillis = 1

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -90,34 +92,43 @@ func (s *Service) runUnlessSuperseded(coordinator *cluster.Coordinator, pending 
 	return update()
 }
 
-// endRedo returns pending.Shards to the commit protocol. They serve clients after the checksum round, if there is one.
+// planRedoEnd returns the update that returns pending.Shards to the commit protocol. They serve clients after the checksum round, if there is one.
+func planRedoEnd(current *topology.Topology, pending topology.PendingRedo) system.Update {
+	update := system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}}
+	if hasChecksum(current) {
+		unchecked := append(current.ListUncheckedShards(), pending.Shards...)
+		update.Puts = []system.Put{{Key: topology.UncheckedShardsKey, Value: current.EncodeShards(unchecked)}}
+	}
+	return update
+}
+
 func (s *Service) endRedo(coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
-	return s.runUnlessSuperseded(coordinator, pending, func() error {
-		update := system.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}}
-		if current := coordinator.GetTopology(); hasChecksum(current) {
-			unchecked := append(current.ListUncheckedShards(), pending.Shards...)
-			update.Puts = []system.Put{{Key: topology.UncheckedShardsKey, Value: current.EncodeShards(unchecked)}}
-		}
-		return coordinator.Update(update)
-	})
+	return s.runUnlessSuperseded(coordinator, pending, func() error { return coordinator.Update(planRedoEnd(coordinator.GetTopology(), pending)) })
 }
 
 // runRedo completes the transactions of pending.Shards.
-func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
+func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo, timer *lateRedoTimer) error {
 	report, err := loadReport(coordinator) // It is at least as new as pending.
 	if isLateRedo(pending) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, lateRedoTimeout-fault.Now().Sub(report.CopyStartTime).Abs())
-		defer cancel()
 		// The shards first log the outcomes that they hold in memory.
-		if syncutil.Sleep(ctx, time.Second) != nil {
+		if err := syncutil.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	leaders := listLeaders(coordinator)
+	if slices.Contains(slices.Collect(maps.Values(leaders)), 0) {
+		timer.reset()
+	} else if isLateRedo(pending) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, timer.getDeadline(pending.Epoch))
+		defer cancel()
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			return s.endRedo(coordinator, pending)
 		}
 	}
 	if err := cmp.Or(err, fault.Inject("recovery.redo")); err != nil {
 		return err
 	}
-	leaders := listLeaders(coordinator)
 	if slices.ContainsFunc(pending.Shards, func(shard base.ShardID) bool { return leaders[shard] == 0 }) {
 		return nil
 	}

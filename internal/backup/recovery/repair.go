@@ -140,7 +140,7 @@ func loadFinalReport(coordinator *cluster.Coordinator) (Report, error) {
 	return report, err
 }
 
-// acceptPartial lets the shards serve once their redo has ended. The total stays as it is.
+// acceptPartial lets the shards serve once their redo has ended, and ends a late redo that is overdue. The total stays as it is.
 func (s *Service) acceptPartial(context.Context, admin.Empty) (admin.Empty, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -149,10 +149,15 @@ func (s *Service) acceptPartial(context.Context, admin.Empty) (admin.Empty, erro
 	if err != nil {
 		return admin.Empty{}, err
 	}
-	current := coordinator.GetTopology()
-	if len(current.GetPendingRedo().Shards) > 0 {
-		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the redo has not ended yet; it needs a leader for every shard")
+	if pending := coordinator.GetTopology().GetPendingRedo(); len(pending.Shards) > 0 {
+		if !isLateRedo(pending) || fault.Now().Sub(report.CopyStartTime).Abs() < lateRedoTimeout {
+			return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the redo has not ended yet; it needs a leader for every shard")
+		}
+		if err := coordinator.Update(planRedoEnd(coordinator.GetTopology(), pending)); err != nil {
+			return admin.Empty{}, err
+		}
 	}
+	current := coordinator.GetTopology()
 	var update system.Update
 	if recorded, isRecorded := getRecordedTotal(current); isRecorded {
 		update.Puts = []system.Put{recordTotal(current, recorded, nil)}

@@ -156,15 +156,15 @@ func (s *Service) decideAttempts(home base.GroupID, ids [][]byte) {
 }
 
 func (s *Service) callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error) {
-	return system.CallAroundDeadLink(ctx, s.Member.Node, node, searchMethod, request)
+	return system.CallWithLinkCheck(ctx, s.Member.Node, node, searchMethod, request)
 }
 
 func (s *Service) callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error) {
-	return system.CallAroundDeadLink(ctx, s.Member.Node, node, lookupMethod, request)
+	return system.CallWithLinkCheck(ctx, s.Member.Node, node, lookupMethod, request)
 }
 
 func (s *Service) callRedo(ctx context.Context, node base.NodeID, request redoRequest) (redoResponse, error) {
-	return system.CallAroundDeadLink(ctx, s.Member.Node, node, redoMethod, request)
+	return system.CallWithLinkCheck(ctx, s.Member.Node, node, redoMethod, request)
 }
 
 func (s *Service) getRedoEpoch() uint64 {
@@ -384,7 +384,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	update := system.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	unfinishedRedo := current.GetPendingRedo()
 	if isLateRedo(unfinishedRedo) {
-		unfinishedRedo.Shards, update.Deletes = nil, []string{topology.PendingRedoKey} // Shards that have served must have no other redo.
+		// Shards that have served must have no other redo. They may have partial transactions, so they wait for the round.
+		ending := planRedoEnd(current, unfinishedRedo)
+		unfinishedRedo.Shards, update.Deletes, update.Puts = nil, ending.Deletes, ending.Puts
 	}
 	pending := planPendingRedo(report, previous, unfinishedRedo)
 	report.IsCounted = countsLossFrom(current, pending.StartMillis) && (!isUnfinished || previous.IsCounted)
@@ -394,7 +396,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		if err != nil {
 			return report, err
 		}
-		update.Puts = []system.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks, recordLostHistories(coordinator.GetTopology(), report)}
+		update.Puts = append(update.Puts, system.Put{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks, recordLostHistories(coordinator.GetTopology(), report))
 		if request.IgnoresRepository {
 			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
 		}
@@ -480,6 +482,7 @@ func (r Report) listSources() (ids []string) {
 
 func (s *Service) runCoordinator(ctx context.Context, coordinator *cluster.Coordinator) {
 	s.delayInheritedRedo(coordinator)
+	var timer lateRedoTimer
 	for ctx.Err() == nil {
 		changed := s.changes.Changes()
 		stepContext, cancel := context.WithCancel(ctx)
@@ -490,7 +493,7 @@ func (s *Service) runCoordinator(ctx context.Context, coordinator *cluster.Coord
 			case <-stepContext.Done():
 			}
 		}()
-		if err := s.runNextStep(stepContext, coordinator); err != nil && stepContext.Err() == nil {
+		if err := s.runNextStep(stepContext, coordinator, &timer); err != nil && stepContext.Err() == nil {
 			s.Logger.Warn("cannot finish the check of the transactions yet", "error", err)
 		}
 		_ = syncutil.Sleep(stepContext, pollInterval)
@@ -499,7 +502,7 @@ func (s *Service) runCoordinator(ctx context.Context, coordinator *cluster.Coord
 }
 
 // runNextStep waits for a checksum round to be due if no recovery is running. ctx ends when one starts.
-func (s *Service) runNextStep(ctx context.Context, coordinator *cluster.Coordinator) error {
+func (s *Service) runNextStep(ctx context.Context, coordinator *cluster.Coordinator, timer *lateRedoTimer) error {
 	report, err := loadReport(coordinator)
 	if err := cmp.Or(err, s.markUnrepairedReport(coordinator), s.releaseAbandonedHolds(ctx, coordinator)); err != nil {
 		return err
@@ -507,7 +510,7 @@ func (s *Service) runNextStep(ctx context.Context, coordinator *cluster.Coordina
 	// A re-formed system group can have the topology of a recovery without its report.
 	switch pending := coordinator.GetTopology().GetPendingRedo(); {
 	case len(pending.Shards) > 0:
-		return s.runRedo(ctx, coordinator, pending)
+		return s.runRedo(ctx, coordinator, pending, timer)
 	case report.isPending():
 		return s.finalizeReport(ctx, coordinator, report)
 	}

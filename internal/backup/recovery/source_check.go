@@ -48,7 +48,7 @@ func (s *Service) checkSources(ctx context.Context, plan reform.RecoveryPlan) er
 	for key, ids := range shards {
 		node, request := key.node, sourceCheckRequest{current.RepositoryURL, key.sourceID, ids}
 		calls.Go(func() error {
-			if _, err := system.CallAroundDeadLink(ctx, s.Member.Node, node, sourceCheckMethod, request); err != nil {
+			if _, err := system.CallWithLinkCheck(ctx, s.Member.Node, node, sourceCheckMethod, request); err != nil {
 				return admin.Errorf(admin.ErrConflict, "node %d cannot load the newest cut (`stillpoint snapshot scrub` rules out a damaged one, and --ignore-repository uses only surviving replicas): %v", node, err)
 			}
 			return nil

@@ -59,7 +59,7 @@ func (s *Service) listUncertainIDs(ctx context.Context, current *topology.Topolo
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	results, errs := syncutil.CallConcurrently(slices.Collect(maps.Keys(requests)), func(node base.NodeID) (uncommittedIDs, error) {
-		return system.CallAroundDeadLink(ctx, s.Member.Node, node, uncommittedIDsMethod, requests[node])
+		return system.CallWithLinkCheck(ctx, s.Member.Node, node, uncommittedIDsMethod, requests[node])
 	})
 	for _, result := range results {
 		report.addUncertainIDs(result)

@@ -66,6 +66,15 @@ func (p *Prober) FindRelay(peer base.NodeID) base.NodeID {
 	return 0
 }
 
+// TrackLink has peer probed from the next round on, without waiting for a sample that includes it.
+func (p *Prober) TrackLink(peer base.NodeID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, isTracked := p.links[peer]; !isTracked && peer != p.GetID() {
+		p.links[peer] = linkState{}
+	}
+}
+
 func (p *Prober) listUnreachableNodes() (nodes []base.NodeID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -134,6 +143,17 @@ func (p *Prober) ProbeNode(ctx context.Context, peer base.NodeID, timeout, relay
 		p.lastIntermediary.Store(relay.Load())
 	}
 	return err == nil, relay.Load() != nil
+}
+
+// ProbeThrough reports whether peer answers relay, which later probes and calls then prefer.
+func (p *Prober) ProbeThrough(ctx context.Context, relay, peer base.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, relayedProbeTimeout)
+	defer cancel()
+	_, err := system.CallThrough(ctx, p.Transport, relay, peer, pingMethod, struct{}{})
+	if err == nil {
+		p.lastIntermediary.Store(&relay)
+	}
+	return err == nil
 }
 
 // WatchLinks probes the suspected peers until the node stops.

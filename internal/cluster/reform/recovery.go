@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -27,6 +29,9 @@ const absenceTimeout = txn.AbandonmentTimeout + time.Second
 
 const absenceProbeInterval = 500 * time.Millisecond
 
+// deadLinkTimeout exceeds the time in which the health.Prober finds a tracked link dead.
+const deadLinkTimeout = 6 * time.Second
+
 // Service is one node's part in the re-forming of groups.
 type Service struct {
 	*system.Node
@@ -41,6 +46,8 @@ type Service struct {
 func (s *Service) Listen() {
 	inventoryMethod.Handle(s.Transport, s.handleInventory)
 	reformMethod.Handle(s.Transport, s.handleReform)
+	system.ServeRelay(s.Transport, inventoryMethod)
+	system.ServeRelay(s.Transport, reformMethod)
 }
 
 // Records reads and writes the documents about recoveries during one coordinator term.
@@ -126,16 +133,35 @@ func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVe
 	return inventory{Delta: current.EncodeDelta(knownVersion), Logs: logs}, err
 }
 
+// waitForRelay returns once calls to node go around its link, or after deadLinkTimeout.
+func (s *Service) waitForRelay(ctx context.Context, node base.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, deadLinkTimeout)
+	defer cancel()
+	for s.TrackLink(node); s.ChooseRelay(node) == 0 && syncutil.Sleep(ctx, absenceProbeInterval) == nil; {
+		s.TrackLink(node)
+	}
+}
+
 // queryInventories is one attempt of CollectLogs.
 func (s *Service) queryInventories(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	var present []base.NodeID
+	// ProbeNode may choose only lost intermediaries, because no node is marked as down without a coordinator.
+	probeThroughPresentNode := func(peer base.NodeID) bool {
+		mutex.Lock()
+		relays := slices.DeleteFunc(slices.Clone(present), func(node base.NodeID) bool { return node == s.GetID() })
+		mutex.Unlock()
+		return len(relays) > 0 && s.Prober.ProbeThrough(ctx, relays[rand.IntN(len(relays))], peer)
+	}
 	current := s.GetTopology()
 	for _, node := range current.Nodes {
 		probes.Go(func() {
 			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
-				if isDirect, isIndirect := s.Prober.ProbeNode(ctx, node.ID, system.CallTimeout, system.CallTimeout); isDirect || isIndirect {
+				if isDirect, isIndirect := s.Prober.ProbeNode(ctx, node.ID, system.CallTimeout, system.CallTimeout); isDirect || isIndirect || probeThroughPresentNode(node.ID) {
+					if !isDirect {
+						s.waitForRelay(ctx, node.ID)
+					}
 					mutex.Lock()
 					defer mutex.Unlock()
 					present = append(present, node.ID)
@@ -154,7 +180,7 @@ func (s *Service) queryInventories(ctx context.Context) (map[base.NodeID][]Repli
 	var calls errgroup.Group
 	for _, node := range present {
 		calls.Go(func() error {
-			result, err := inventoryMethod.Call(ctx, s.Transport, node, current.Version)
+			result, err := system.CallAroundDeadLink(ctx, s.Node, node, inventoryMethod, current.Version)
 			switch {
 			case errors.Is(err, system.ErrInvalidRequest):
 				return err
@@ -192,7 +218,7 @@ func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topol
 	}
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()
-	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, newReformRequest(current, plan, s.Witness.HasHeldIncarnation(current)))
+	_, err := system.CallAroundDeadLink(ctx, s.Node, plan.Shards[0].Node, reformMethod, newReformRequest(current, plan, s.Witness.HasHeldIncarnation(current)))
 	return err
 }
 

@@ -42,7 +42,9 @@ type Node struct {
 	Transport *transport.Transport
 	// ChooseRelay returns the node through which to call peer, or 0 for a direct call.
 	ChooseRelay func(peer base.NodeID) base.NodeID
-	Witness     witness.Client
+	// TrackLink has the link to peer probed until ChooseRelay can tell whether it is dead. It does not block.
+	TrackLink func(peer base.NodeID)
+	Witness   witness.Client
 	// Host and Engine are nil until the storage is open. Engine is set last.
 	Host   *multiraft.Host
 	Engine atomic.Pointer[storage.Engine]

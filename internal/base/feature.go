@@ -92,6 +92,9 @@ const (
 
 	// FeatureCallerChecks is the refusal, in every handshake, of a caller that belongs to a copy of the cluster.
 	FeatureCallerChecks Feature = 5
+
+	// FeatureLaterMemberships is what a leader's report says about a Raft membership that is later than the topology.
+	FeatureLaterMemberships Feature = 5
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

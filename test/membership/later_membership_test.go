@@ -1,15 +1,10 @@
 package membership
 
 import (
-	"errors"
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -20,10 +15,19 @@ func findNodeIndex(c *clustertest.Cluster, excludedIDs []base.NodeID) int {
 	return slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(excludedIDs, node.ID()) })
 }
 
-// The system voters are copied before a move of the only shard, and one of its replicas after it. That replica's Raft
-// membership has the receiver, and the topology has the source, so only two of the three listed replicas vote.
-func TestKnownIssueOneCrashStopsAShardWhoseCopiesSpanAMove(t *testing.T) {
+// The system voters are copied before the moves of one replica of the only shard, and another of its replicas after them. That
+// replica's Raft membership has the last receiver, and the topology has the first source, so only two listed replicas vote at first.
+func TestShardWhoseCopiesSpanMovesSurvivesOneCrash(t *testing.T) {
 	t.Parallel()
+	for name, returnsToSource := range map[string]bool{"one move": false, "move and return": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCopiesThatSpanMoves(t, returnsToSource)
+		})
+	}
+}
+
+func checkCopiesThatSpanMoves(t *testing.T, returnsToSource bool) {
 	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 6, ShardCount: 1}), t: t}
 	fork := rollback{Cluster: createStoppedServers(t, len(r.Nodes())), t: t}
 	waitForStatus(t, r.Cluster, func(status health.Status) bool { return len(status.SystemVoters) == 5 })
@@ -50,6 +54,10 @@ func TestKnownIssueOneCrashStopsAShardWhoseCopiesSpanAMove(t *testing.T) {
 	r.Must(r.StartNodes())
 	r.MustBecomeHealthy()
 	moveReplica(sourceID, receiver.ID())
+	if returnsToSource {
+		moveReplica(receiver.ID(), sourceID)
+		receiver = r.FindNode(sourceID)
+	}
 	receiver.Kill() // The next writes then need the later node, whose log therefore has the whole move.
 	r.writeKeys("new")
 	r.KillNodes()
@@ -57,21 +65,11 @@ func TestKnownIssueOneCrashStopsAShardWhoseCopiesSpanAMove(t *testing.T) {
 
 	fork.Must(fork.StartNodes())
 	fork.expectKeys("new")
-	waitForStatus(t, fork.Cluster, func(status health.Status) bool {
-		shard := fork.MustListShards()[0]
-		return !status.IsHealthy && status.UnderReplicatedShardCount == 1 && !slices.Contains(shard.Replicas, sourceID)
-	})
-	fork.Nodes()[remainingIndex].Kill()
-	client := fork.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 2 })
-	deadline := time.Now().Add(10 * time.Second)
-	violation := errors.New("no node replied to SET")
-	for violation != nil && time.Now().Before(deadline) {
-		// The client may also call the killed node, and that connection error is no reply.
-		var reply redis.Error
-		if err := client.Set(t.Context(), "key:0", "newer", 0).Err(); err == nil || errors.As(err, &reply) {
-			violation = err
-		}
-		time.Sleep(100 * time.Millisecond)
+	fork.MustBecomeHealthy()
+	for _, node := range fork.Nodes() {
+		waitUntilReady(t, node)
 	}
-	testkit.ExpectFailure(t, violation, "^TRYAGAIN .*shard 1 has no leader")
+	fork.Nodes()[remainingIndex].Kill()
+	fork.expectKeys("new")
+	fork.writeKeys("newer")
 }

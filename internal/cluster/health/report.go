@@ -61,6 +61,8 @@ type GroupReport struct {
 	ReachedVersion uint64 `json:",omitempty"`
 	// AwaitsStartCheck means that the shard refuses clients until a checksum round. It needs base.FeatureStartCheck.
 	AwaitsStartCheck bool `json:",omitempty"`
+	// LaterMembership needs base.FeatureLaterMemberships.
+	LaterMembership LaterMembership `json:",omitzero"`
 }
 
 // NodeHealth lists the problems of a running node. It is zero if there are none.
@@ -102,6 +104,9 @@ func ListGroupReports(current *topology.Topology, replicas []multiraft.ReplicaSt
 		shard := current.GetShard(replica.Group.Shard())
 		if shard.IsMoving && hasReachedPlacement(replica, shard) {
 			report.ReachedVersion = shard.Version
+		}
+		if current.ClusterVersion.Supports(base.FeatureLaterMemberships) {
+			report.LaterMembership = describeLaterMembership(replica, shard)
 		}
 		reports = append(reports, report)
 	}

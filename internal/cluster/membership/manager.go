@@ -48,6 +48,7 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 		if shard.IsMoving && observed.Leaderships[id].ReachedVersion == shard.Version {
 			editor.FinishMove(id)
 		}
+		supersedeLaterMembership(editor, id, observed.Leaderships[id].GroupReport)
 	}
 	conditions := placement.Conditions{
 		IsDead: func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node] },
@@ -181,6 +182,11 @@ func (c *Controller) reportMoves(previous, next *topology.Topology) {
 		before := previous.GetShard(id)
 		if before.IsMoving && !shard.IsMoving {
 			finishedMoves.Inc()
+		}
+		for _, replica := range shard.Replicas {
+			if before.HasTarget(replica.Node()) && !slices.Contains(before.Replicas, replica) {
+				c.Node.Logger.Warn("rebuilding a replica that has no vote, because the disks were copied on both sides of its move", "shard", id, "node", replica.Node())
+			}
 		}
 		hasNewTarget := before.PreferredLeader != shard.PreferredLeader || before.LastSerial != shard.LastSerial
 		if hasNewTarget && shard.IsDisplaced() {

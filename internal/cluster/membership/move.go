@@ -28,6 +28,7 @@ func (c *Controller) MoveShard(ctx context.Context, request MoveRequest) (Progre
 			if lacksSpace && !editor.GetShard(id).HasTarget(to) {
 				return false, system.NewInvalidRequestError("the disk of node %d has no space beyond its reserve for the %d bytes of shard %d", to, shardBytes, id)
 			}
+			supersedeLaterMembership(editor, id, observed.Leaderships[id].GroupReport)
 			return StartMove(editor, request, observed.Leaderships[id].Node), nil
 		})
 		if err != nil {

@@ -8,6 +8,9 @@ import (
 // copyVersionGap exceeds the number of topology changes between the copies of two disks.
 const copyVersionGap = 1 << 16
 
+// CopySerialGap exceeds the number of replicas that a group gets between the copies of two disks.
+const CopySerialGap = 1 << 12
+
 // ComputeVersionAfterCopy returns a version above those of later copies than current. The clock makes it also exceed
 // the versions that followed an earlier start from the same copies.
 func ComputeVersionAfterCopy(current *topology.Topology) uint64 {
@@ -19,6 +22,10 @@ func ComputeVersionAfterCopy(current *topology.Topology) uint64 {
 func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *topology.Topology {
 	editor := current.Edit()
 	editor.SkipVersions(max(ComputeVersionAfterCopy(current), n.AbandonedVersion.Load()) - current.Version)
+	for id := range editor.Groups {
+		// A new replica must not get the id of one that a later copy knows.
+		editor.UpdateShard(id, func(shard *topology.Shard) { shard.LastSerial += CopySerialGap })
+	}
 	if isFork {
 		editor.SetDocument(formerRepositoriesKey, nil)
 		// Each node registers with its own addresses.

@@ -161,6 +161,8 @@ type ReplicaStatus struct {
 	VoterSets [2][]base.ReplicaID
 	// TargetVersion is the version of the last target that changed the membership.
 	TargetVersion uint64
+	// HighestReplica is the highest id that was ever a member. The group adds only higher ones.
+	HighestReplica base.ReplicaID
 	// IsSettled is set on a leader once a quorum durably knows that this membership is committed.
 	// Until then an election may need the votes of removed replicas, so they must not be erased.
 	IsSettled bool

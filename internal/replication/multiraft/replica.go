@@ -201,7 +201,7 @@ func loadMembership(group base.GroupID, applied storage.Applied, initialVoters [
 func (r *replica) publishStatus() {
 	r.core.Environment.UpdateStatus(ReplicaStatus{
 		Group: r.group, Replica: r.id, Term: r.hardState.Term, Leader: r.leader.Node(),
-		Voters: r.membership.voters, Learners: r.membership.learners, TargetVersion: r.membership.targetVersion,
+		Voters: r.membership.voters, Learners: r.membership.learners, TargetVersion: r.membership.targetVersion, HighestReplica: r.membership.highestID,
 		VoterSets:     [2][]base.ReplicaID{r.membership.incoming, r.membership.outgoing},
 		IsSettled:     r.isLeader() && (r.leadership.isSettled || r.membership.targetVersion == 0),
 		LaggingVoters: r.lag.listLaggingVoters(), IsCatchingUp: r.lag.isCatchingUp, IsDamaged: r.isDamaged, clock: &r.clock,

@@ -103,7 +103,7 @@ func ConfirmHandOver(ctx context.Context, directory *datadir.Directory, options 
 	client.SetIdentity(pending.ClusterID, pending.Node)
 	for isFirstRound := true; len(pending.Request.Replicas) > 0; isFirstRound = false {
 		if !isFirstRound && syncutil.Sleep(ctx, system.RetryInterval) != nil {
-			return fmt.Errorf("%w: %w", ErrHandOverUnconfirmed, errors.Join(fmt.Errorf("no leader is confirmed for %v", pending.listGroups()), err))
+			return fmt.Errorf("%w: %w", ErrHandOverUnconfirmed, pending.describeWait(err))
 		}
 		var response HandOverResponse
 		if response, err = pending.callAnyMember(ctx, client, seeds); response.IsReplaced {
@@ -113,14 +113,16 @@ func ConfirmHandOver(ctx context.Context, directory *datadir.Directory, options 
 			delete(pending.Request.Replicas, group)
 		}
 		if isFirstRound && len(pending.Request.Replicas) > 0 {
-			logger.Warn("this node was removed from the cluster, and keeps its data until each of its shards has a leader", "groups", fmt.Sprint(pending.listGroups()), "error", err)
+			logger.Warn("this node was removed from the cluster, and keeps its data until each of its shards has a leader", "cause", pending.describeWait(err))
 		}
 	}
 	return directory.WriteFile(handedOverName, nil)
 }
 
-func (p *pendingHandOver) listGroups() []base.GroupID {
-	return slices.Sorted(maps.Keys(p.Request.Replicas))
+// describeWait returns what is unconfirmed. callErr is that of the last callAnyMember.
+func (p *pendingHandOver) describeWait(callErr error) error {
+	groups := slices.Sorted(maps.Keys(p.Request.Replicas))
+	return errors.Join(fmt.Errorf("the number of groups without a confirmed leader is %d, and the first is %v", len(groups), groups[0]), callErr)
 }
 
 func (p *pendingHandOver) checkPeer(_ base.NodeID, certificate *x509.Certificate) error {

@@ -198,7 +198,7 @@ func (c *Coordinator) setHold(ctx context.Context, operation Operation, isHeld b
 }
 
 func (o Operation) needsSafetySnapshot() bool {
-	return o.HasKeys && o.UnavailableShardCount == 0 && o.Request.SafetySnapshot != SafetyNever
+	return (o.HasKeys || o.HasIDs) && o.UnavailableShardCount == 0 && o.Request.SafetySnapshot != SafetyNever
 }
 
 func (o Operation) needsSalvage() bool {
@@ -261,6 +261,7 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 	if found.hasKeys && !operation.Request.Replace {
 		return errHasKeys
 	}
+	c.findUnsavedIDs(ctx, &operation.Plan, planned.ReplacedGeneration, operation.ID)
 	if len(planned.UnavailableShards) > 0 {
 		if err := c.term.FenceAbsentNodes(ctx, nil, operation.Request.SafetySnapshot == SafetyNever); err != nil {
 			return fmt.Errorf("the shards without a majority could not be fenced (--safety-snapshot never restores without that): %w", err)

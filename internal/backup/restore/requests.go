@@ -104,6 +104,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	if err := cmp.Or(c.checkSource(ctx, plan), plan.checkRequest(request)); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
+	c.findUnsavedIDs(ctx, &plan, current.Generation, 0)
 	if (Operation{Plan: plan, Request: request}).needsSalvage() {
 		if _, err := c.selectSalvageRecipients(ctx, plan); err != nil {
 			return Plan{}, storedPlacement{}, fmt.Errorf("no salvage copy is possible (--safety-snapshot never restores without it): %w", err)

@@ -30,6 +30,8 @@ const (
 	actionListWatches shardQueryAction = 16
 	// actionRepeatFence logs the fence again. It needs base.FeatureRestoreChecks.
 	actionRepeatFence shardQueryAction = 17
+	// actionFindIDs sets ShardQueryResponse.HasKeys for a shard that has stored a transaction id. It needs base.FeatureRestoreChecks.
+	actionFindIDs shardQueryAction = 18
 )
 
 // ShardQueryRequest asks a node to act on the shards that it leads. A shard query repeats it on every node
@@ -226,6 +228,8 @@ func (c *Core) applyAction(ctx context.Context, request ShardQueryRequest, repli
 		return false, c.unfenceShard(replica.Group, request.Epoch)
 	case actionRepeatFence:
 		return false, c.repeatFence(ctx, replica, request.Epoch)
+	case actionFindIDs:
+		return c.hasStoredIDs(replica.Group, request.Epoch)
 	case actionListWatches:
 		return false, nil
 	case actionInspect, actionPing:

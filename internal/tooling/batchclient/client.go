@@ -40,9 +40,9 @@ type Client struct {
 	idPrefixes map[base.ShardID]string
 	// name is random.
 	name string
-	// isConfined is set once an id was refused with NOPERM.
-	isConfined       atomic.Bool
-	transactionCount atomic.Int64
+	// isConfined is set once an id or the probe of FindDeniedKey was refused with NOPERM.
+	isConfined, hasProbedPrefixes atomic.Bool
+	transactionCount              atomic.Int64
 	// attemptDuration is a time.Duration.
 	attemptDuration atomic.Int64
 	warnings        rate.Sometimes
@@ -121,6 +121,9 @@ type Request struct {
 	HasFailedGuard bool
 	// idPrefix is what a confined user must still add to the transaction id in Arguments.
 	idPrefix []byte
+	// acceptsDenial makes NOPERM a final reply, which is stored in denial.
+	acceptsDenial bool
+	denial        error
 }
 
 // SendRequests sends each of pending until it has a final reply.
@@ -158,6 +161,10 @@ func (c *Client) sendPipeline(ctx context.Context, requests []*Request) (failed 
 			request.Reply = command.Val()
 		}
 		if request.Reply != nil || request.HasFailedGuard || errors.Is(command.Err(), redis.Nil) {
+			continue
+		}
+		if request.acceptsDenial && redis.HasErrorPrefix(command.Err(), "NOPERM") {
+			request.denial = command.Err()
 			continue
 		}
 		failed = append(failed, request)

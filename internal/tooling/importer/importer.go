@@ -22,20 +22,22 @@ type Result struct {
 	UnsupportedCount int64 `json:"unsupported_count"`
 }
 
-// batch holds the last record of each key, so that retries cannot reorder the writes of one key.
+// batch holds consecutive records of the input.
 type batch struct {
-	records map[string]Record
-	totals  Result
+	records          []Record
+	unsupportedCount int64
+	// readMillis is the Unix time at which reading began.
+	readMillis int64
 	// err is why reading stopped after this batch: io.EOF, a bad record, or nil.
 	err error
 }
 
 func readBatch(reader *Reader, reportUnsupported func(error)) batch {
-	result, nowMillis := batch{records: map[string]Record{}}, time.Now().UnixMilli()
-	for result.totals.RecordCount < maxBatchCount && result.totals.LogicalBytes < maxBatchBytes {
+	result := batch{readMillis: time.Now().UnixMilli()}
+	for byteCount := 0; len(result.records) < maxBatchCount && byteCount < maxBatchBytes; {
 		record, err := reader.ReadRecord()
 		if errors.Is(err, ErrUnsupported) {
-			result.totals.UnsupportedCount++
+			result.unsupportedCount++
 			reportUnsupported(err)
 			continue
 		}
@@ -43,14 +45,20 @@ func readBatch(reader *Reader, reportUnsupported func(error)) batch {
 			result.err = err
 			break
 		}
-		result.records[record.Key] = record
-		result.totals.RecordCount++
-		result.totals.LogicalBytes += int64(len(record.Key) + len(record.Value))
-		if record.ExpiresAtMillis != 0 && record.ExpiresAtMillis <= nowMillis {
-			result.totals.ExpiredCount++
-		}
+		result.records, byteCount = append(result.records, record), byteCount+len(record.Key)+len(record.Value)
 	}
 	return result
+}
+
+func (r *Result) addBatch(written batch) {
+	r.RecordCount += int64(len(written.records))
+	r.UnsupportedCount += written.unsupportedCount
+	for _, record := range written.records {
+		r.LogicalBytes += int64(len(record.Key) + len(record.Value))
+		if record.ExpiresAtMillis != 0 && record.ExpiresAtMillis <= written.readMillis {
+			r.ExpiredCount++
+		}
+	}
 }
 
 // Import writes the records of reader, up to the first bad one. A later record of a key
@@ -71,14 +79,11 @@ func Import(ctx context.Context, writer *Writer, reader *Reader, reportProgress 
 			go readNext()
 		}
 		if writer != nil {
-			if err := writer.writeRecords(ctx, current.records); err != nil {
+			if err := writer.writeBatch(ctx, &current); err != nil {
 				return result, err
 			}
 		}
-		result.RecordCount += current.totals.RecordCount
-		result.UnsupportedCount += current.totals.UnsupportedCount
-		result.ExpiredCount += current.totals.ExpiredCount
-		result.LogicalBytes += current.totals.LogicalBytes
+		result.addBatch(current)
 		reportProgress(result)
 		if errors.Is(current.err, io.EOF) {
 			return result, nil

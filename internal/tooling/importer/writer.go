@@ -30,6 +30,27 @@ type openTransaction struct {
 	recordCount, byteCount int
 }
 
+// writeBatch first ends current before its first record whose key the user may not write, as the reader does at a bad record.
+func (w *Writer) writeBatch(ctx context.Context, current *batch) error {
+	keys := make([]string, len(current.records))
+	for index, record := range current.records {
+		keys[index] = record.Key
+	}
+	index, denial, err := w.client.FindDeniedKey(ctx, keys)
+	if err != nil {
+		return err
+	}
+	if denial != nil {
+		current.records, current.err = current.records[:index], fmt.Errorf("%v: %w", current.records[index].Position, denial)
+	}
+	// Only the last record of each key is sent, so that retries cannot reorder the writes of one key.
+	lastRecords := make(map[string]Record, len(current.records))
+	for _, record := range current.records {
+		lastRecords[record.Key] = record
+	}
+	return w.writeRecords(ctx, lastRecords)
+}
+
 // writeRecords writes records, whose keys are distinct.
 func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) error {
 	var transactions []*batchclient.Request

@@ -29,6 +29,8 @@ type cutFinder struct {
 	// isLeft has the series that the feed has left without being told to.
 	isLeft  map[string]bool
 	writers writerObserver
+	// restoreTimes has, for a series of another cluster, when that last restored the data of the feed's cluster.
+	restoreTimes map[string]time.Time
 	// checkTime is when searchCut last ended.
 	checkTime time.Time
 	// hasWarned has the messages that Warn has received.
@@ -38,7 +40,7 @@ type cutFinder struct {
 }
 
 func newCutFinder(ctx context.Context, options Options) (c *cutFinder, err error) {
-	c = &cutFinder{Options: options, position: options.From, isLeft: map[string]bool{}, hasWarned: map[string]bool{}}
+	c = &cutFinder{Options: options, position: options.From, isLeft: map[string]bool{}, hasWarned: map[string]bool{}, restoreTimes: map[string]time.Time{}}
 	c.stores = []*store{{options.Source, options.Location, repository.NewSeriesIndex(options.Source)}}
 	if options.FromSource != nil {
 		c.stores = append(c.stores, &store{options.FromSource, options.FromLocation, repository.NewSeriesIndex(options.FromSource)})
@@ -91,6 +93,9 @@ func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 		c.hasPassedRollback = c.hasPassedRollback || !c.continuesPosition(step)
 		c.isLeft[c.current.Series] = c.chosen == nil
 		c.warnOnce("the feed leaves series %s, and continues in series %s", c.current.Series, step.next.Series)
+	}
+	if step.omitsRestores {
+		c.warnOnce("series %s has earlier restores, as of a drill; the feed omits its cuts before generation %d, which --from can still list", step.next.Series, step.generation)
 	}
 	c.current, c.minGeneration, c.chosen = step.next, step.generation, nil
 	c.reader = repository.NewSeriesReader(c.current.store.source, c.current.Series, c.position)

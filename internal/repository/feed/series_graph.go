@@ -146,6 +146,8 @@ type transition struct {
 	origin repository.Predecessor
 	// generation, unless 0, is that in which another cluster has restored a cut. Its earlier cuts have other data.
 	generation base.Generation
+	// omitsRestores is set if next has restored another cluster's cut in an earlier generation too.
+	omitsRestores bool
 	// isRecorded is false if the repository does not say that next follows the current series.
 	isRecorded bool
 }
@@ -161,10 +163,12 @@ func (g seriesGraph) findFirstTransition(ctx context.Context, current, target *s
 				return step, err
 			}
 			if len(restores) > 0 {
-				// Of several, it takes the first that the consumer cannot have seen.
-				index := slices.IndexFunc(restores, func(restore repository.Event) bool { return restore.Time.After(position.CutTime) })
-				restore := restores[(index+len(restores))%len(restores)]
-				step.generation, parent = restore.Generation, &repository.Predecessor{Series: getRestoredCut(restore).GetSeries(), Repository: restore.Repository, LastCut: restore.Snapshot.ID}
+				restore := selectFirstRestore(restores, position)
+				step.generation, step.omitsRestores = restore.Generation, restore.Generation != restores[0].Generation
+				if step.isRecorded, err = g.isRepeatedRecovery(ctx, current, restore); step.isRecorded || err != nil {
+					return step, err
+				}
+				parent = &repository.Predecessor{Series: getRestoredCut(restore).GetSeries(), Repository: restore.Repository, LastCut: restore.Snapshot.ID}
 			} else if parent == nil {
 				return step, fmt.Errorf("series %s is of another cluster, which has restored no cut of cluster %s", target.Series, current.getClusterID())
 			}

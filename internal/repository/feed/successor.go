@@ -60,7 +60,7 @@ func (c *cutFinder) selectOnly(successors []*series) (*series, error) {
 }
 
 // listLaterSeries returns the series that may have the cluster's data of a time after the position: its own, those of
-// its copies, and those of the clusters that have restored one of its cuts.
+// its copies, and those of the clusters that have restored its data.
 func (c *cutFinder) listLaterSeries(ctx context.Context) (later []*series, err error) {
 	isAncestor, scope := c.graph.listAncestors(c.current), c.graph.findScope(c.current)
 	for _, s := range c.listSeries(func(*series) bool { return true }) {
@@ -68,7 +68,7 @@ func (c *cutFinder) listLaterSeries(ctx context.Context) (later []*series, err e
 		switch hasSameScope := repository.IsSameScope(s.Scope, scope); {
 		case s.getClusterID() != c.current.getClusterID():
 			if isLater {
-				isLater, err = c.hasRestoredOwnCut(ctx, s)
+				isLater, err = c.hasRestoredOwnData(ctx, s)
 			}
 		case isAncestor[s.Series]:
 			isLater = isLater && s.Head.Manifest != nil && !repository.IsSameScope(c.graph.findScope(s), scope)
@@ -88,20 +88,32 @@ func (c *cutFinder) listLaterSeries(ctx context.Context) (later []*series, err e
 	return later, nil
 }
 
-// hasRestoredOwnCut reports whether the cluster of s has restored a cut of the feed's cluster, in any of its series.
-func (c *cutFinder) hasRestoredOwnCut(ctx context.Context, s *series) (bool, error) {
-	for _, related := range c.listSeries(func(other *series) bool { return other.getClusterID() == s.getClusterID() }) {
-		restores, err := related.listForeignRestores(ctx)
-		if err != nil || slices.ContainsFunc(restores, func(restore repository.Event) bool { return getRestoredCut(restore).IsOfCluster(c.current.Series) }) {
-			return err == nil, err
+// hasRestoredOwnData reports whether the cluster of s can have replaced the feed's cluster: it has restored one of its cuts,
+// or has repeated its recovery from another cluster. It updates restoreTimes.
+func (c *cutFinder) hasRestoredOwnData(ctx context.Context, s *series) (bool, error) {
+	restores, err := c.graph.listClusterRestores(ctx, s.getClusterID())
+	if err != nil {
+		return false, err
+	}
+	for _, restore := range slices.Backward(restores) {
+		if !getRestoredCut(restore).IsOfCluster(c.current.Series) {
+			sources, err := c.graph.listSources(ctx, c.current.getClusterID())
+			if err != nil {
+				return false, err
+			}
+			if own, isSource := sources[getRestoredClusterID(restore)]; !isSource || !restore.Time.After(own.Time) {
+				continue
+			}
 		}
+		c.restoreTimes[s.Series] = restore.Time
+		return true, nil
 	}
 	return false, nil
 }
 
-// isDeclined reports whether the user has chosen the current series over s, after whose start it has continued.
+// isDeclined reports whether the user has chosen the current series over s, after whose start and last restore it has continued.
 func (c *cutFinder) isDeclined(s *series) bool {
-	return c.Series == c.current.Series && s.Time.Before(c.position.CutTime)
+	return c.Series == c.current.Series && s.Time.Before(c.position.CutTime) && c.restoreTimes[s.Series].Before(c.position.CutTime)
 }
 
 // checkOwnSeries fails if the writer of the current series may have written one of later, so that its claims prove nothing.

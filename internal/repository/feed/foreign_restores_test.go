@@ -1,0 +1,86 @@
+package feed
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
+)
+
+const standbyID, otherClusterID = "standby12345", "othercluster"
+
+// restoreCut records that the cluster of builder has restored cut, and returns builder.
+func (r testRepository) restoreCut(builder *contentstest.Builder, cut repository.Manifest) *contentstest.Builder {
+	time.Sleep(time.Second)
+	builder.Generation = max(builder.Generation, cut.Generation, firstGeneration) + 1
+	builder.PublishChange(repository.Change{Time: time.Now(), Events: []repository.Event{{Kind: repository.EventRestore, Snapshot: cut.GetLink(), Generation: builder.Generation}}})
+	builder.ResetChains()
+	return builder
+}
+
+func TestFeedAsksAboutARepeatedRecovery(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		lost := r.startRecordedSeries(otherClusterID, 0)
+		first, second := r.publishValue(lost, "a"), r.publishValue(lost, "b")
+		earlierDrill := r.restoreCut(r.startRecordedSeries("earlierdrill", 0), first)
+		from := r.publishValue(r.restoreCut(r.startRecordedSeries(clusterID, 0), first), "c")
+		r.publishValue(earlierDrill, "x")
+		r.publishValue(lost, "y")
+		r.expectValues(Options{From: from}, "", nil)
+
+		stop := r.startCoordinator(0)
+		to := r.publishValue(r.restoreCut(r.startRecordedSeries(standbyID, 0), second), "d")
+		r.expectValues(Options{From: from, Follows: true}, "", context.DeadlineExceeded)
+		stop()
+		r.expectRefusal(Options{From: from}, "", "in series "+standbyID+";", "--source-cluster")
+		r.expectRefusal(Options{From: from, Series: clusterID, Follows: true}, "", "in series "+standbyID+";")
+		r.expectValues(Options{From: from, Series: standbyID}, "!d", nil)
+		r.expectValues(Options{From: from, To: &to}, "!d", nil)
+	})
+}
+
+func TestFeedListsTheCutsOfASourceThatTookItsDataBack(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		source := r.startRecordedSeries(otherClusterID, 0)
+		first := r.publishValue(source, "a")
+		from := r.publishValue(r.restoreCut(r.startRecordedSeries(clusterID, 0), first), "b")
+		last := r.publishValue(r.restoreCut(source, from), "c")
+		r.publishValue(r.restoreCut(r.startRecordedSeries(standbyID, 0), last), "d")
+		r.expectValues(Options{From: from, Series: standbyID}, "!c!d", nil)
+	})
+}
+
+func TestFeedAsksAboutAStandbyThatStartedBeforeItsPosition(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		production, standby := r.startRecordedSeries(clusterID, 0), r.startRecordedSeries(standbyID, 0)
+		r.restoreCut(standby, r.publishValue(production, "a"))
+		from := r.publishValue(production, "b")
+		r.publishValue(standby, "x")
+		r.expectValues(Options{From: from, Series: clusterID}, "", nil)
+
+		stop := r.startCoordinator(0)
+		r.publishValue(r.restoreCut(standby, from), "c")
+		r.expectValues(Options{From: from, Series: clusterID, Follows: true}, "", context.DeadlineExceeded)
+		stop()
+		r.expectRefusal(Options{From: from, Series: clusterID}, "", standbyID, "--source-cluster")
+		if warnings := r.expectValues(Options{From: from, Series: standbyID}, "!c", nil); !strings.Contains(warnings, "earlier restores") {
+			t.Errorf("warnings = %q, expected one about the omitted drill", warnings)
+		}
+	})
+}
+
+func TestFeedEntersAClusterAtTheFirstOfItsRestoresOfOneCut(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		former, successor := r.startRecordedSeries(clusterID, 0), r.startRecordedSeries(standbyID, 0)
+		r.publishValue(r.restoreCut(successor, r.publishValue(former, "a")), "x")
+		restored := r.publishValue(former, "b")
+		r.restoreCut(successor, restored)
+		from := r.publishValue(former, "b")
+		r.publishValue(successor, "c")
+		r.publishValue(r.restoreCut(successor, restored), "d")
+		r.expectValues(Options{From: from, Series: standbyID}, "!c!d", nil)
+	})
+}

@@ -94,7 +94,7 @@ and where it cannot tell which series continues its own: choose that one with --
 }
 
 func (f *feedFlags) runFeed(command *cobra.Command, options feed.Options) (err error) {
-	if options.From, err = f.resolveInAny(command, f.from, options.FromSource, options.Source); err != nil {
+	if options.From, err = f.resolveFrom(command, options); err != nil {
 		return fmt.Errorf("--from: %w", err)
 	}
 	if f.to != "" {
@@ -105,6 +105,28 @@ func (f *feedFlags) runFeed(command *cobra.Command, options feed.Options) (err e
 		options.To = &to
 	}
 	return feed.Run(command.Context(), options, command.OutOrStdout())
+}
+
+// resolveFrom returns the cut of --from. If both repositories have one for `latest` or @now, the later one counts.
+func (f *feedFlags) resolveFrom(command *cobra.Command, options feed.Options) (repository.Manifest, error) {
+	if _, _, err := repository.ParseID(f.from); err == nil || options.FromSource == nil {
+		return f.resolveInAny(command, f.from, options.FromSource, options.Source)
+	}
+	former, formerErr := f.repository.resolvePosition(command, options.FromSource, f.from)
+	if formerErr == nil && f.from != repository.Latest && !strings.EqualFold(f.from, "@now") {
+		return former, nil
+	}
+	isElsewhere := func(err error) bool {
+		return errors.Is(err, repository.ErrNoCandidate) || errors.Is(err, repository.ErrTimeInGap) || errors.Is(err, repository.ErrNewerSnapshotElsewhere)
+	}
+	if formerErr != nil && !isElsewhere(formerErr) && !errors.Is(formerErr, repository.ErrNotFound) {
+		return former, formerErr
+	}
+	current, err := f.repository.resolvePosition(command, options.Source, f.from)
+	if errors.Is(err, repository.ErrNoCandidate) || formerErr == nil && (isElsewhere(err) || err == nil && !former.Precedes(current)) {
+		return former, formerErr
+	}
+	return current, err
 }
 
 // resolveInAny is resolvePosition in the first of sources that is not nil and has the cut.

@@ -90,8 +90,8 @@ func (s Selector) findNextCutInGap(ctx context.Context, previous Manifest, limit
 	return next, search.repository.checkNoCutsElsewhere(ctx, previous, next, successorIDs, ErrTimeInGap)
 }
 
-// errNewerSnapshotElsewhere means that Latest may stand for a snapshot that this repository lacks.
-var errNewerSnapshotElsewhere = errors.New("the newest snapshot may be in another repository")
+// ErrNewerSnapshotElsewhere means that Latest may stand for a snapshot that this repository lacks.
+var ErrNewerSnapshotElsewhere = errors.New("the newest snapshot may be in another repository")
 
 // checkNoLaterCutsElsewhere fails if the cluster has changed to this repository after newest, from one with later cuts.
 // If isLatest, those do not count if they are only recovery points, and no restore was among them.
@@ -102,7 +102,7 @@ func (r *Repository) checkNoLaterCutsElsewhere(ctx context.Context, newest Manif
 	}
 	refusal := ErrTimeInGap
 	if isLatest {
-		refusal = errNewerSnapshotElsewhere
+		refusal = ErrNewerSnapshotElsewhere
 		successorIDs = slices.DeleteFunc(successorIDs, func(series string) bool {
 			start, err := r.withoutSignatureChecks().readSeriesStart(ctx, series) // checkNoCutsElsewhere reports err.
 			return err == nil && start.LastSnapshot == newest.ID && start.Generation == newest.Generation

@@ -108,7 +108,7 @@ func TestTimeIsRefusedIfAnOutdatedCopyLacksTheLastCuts(t *testing.T) {
 			t.Fatal(err)
 		}
 		if isOutdated {
-			c.expectRefusal(Latest, errNewerSnapshotElsewhere, left.Repository)
+			c.expectRefusal(Latest, ErrNewerSnapshotElsewhere, left.Repository)
 			c.expectRefusal("@now", ErrTimeInGap, left.Repository, copied.ID)
 		} else {
 			c.expectResolved("@now", copied)
@@ -142,7 +142,7 @@ func TestLatestIsAcceptedIfAnOutdatedCopyLacksOnlyRecoveryPoints(t *testing.T) {
 		if absent == "point" {
 			c.expectResolved(Latest, copied)
 		} else {
-			c.expectRefusal(Latest, errNewerSnapshotElsewhere, left.Repository)
+			c.expectRefusal(Latest, ErrNewerSnapshotElsewhere, left.Repository)
 		}
 	}
 }

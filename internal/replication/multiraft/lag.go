@@ -22,6 +22,9 @@ type lagTracker struct {
 	// requiredIndex was committed at least maxLag ago. nextRequiredIndex was the commit index at sampleTime.
 	requiredIndex, nextRequiredIndex uint64
 	sampleTime                       time.Duration
+	// removedVoters get a removal notice at each tick, until leaderQueryInterval after removalTime.
+	removedVoters []base.ReplicaID
+	removalTime   time.Duration
 
 	// On a follower, query is the unanswered query of querySender, which arrived at queryTime.
 	query        signal
@@ -87,6 +90,12 @@ func (t *lagTracker) checkVoters() {
 		t.requiredIndex, t.nextRequiredIndex, t.sampleTime = t.nextRequiredIndex, t.hardState.Commit, t.core.now
 	}
 	t.setCatchingUp(t.isCatchingUp && !t.appliesPromptly())
+	if t.core.isExpired(t.removalTime, leaderQueryInterval) {
+		t.removedVoters = nil
+	}
+	for _, id := range t.removedVoters {
+		t.sendRemovalNotice(id)
+	}
 	for _, id := range t.membership.voters {
 		switch {
 		case !t.core.isWritable(id):
@@ -99,6 +108,33 @@ func (t *lagTracker) checkVoters() {
 	}
 	if 2*len(t.currentVoters) > len(t.membership.voters) {
 		t.advanceCurrentTime(t.currentVoters...)
+	}
+}
+
+// recordRemovedVoters runs on a leader after a membership change, which has replaced formerVoters.
+func (t *lagTracker) recordRemovedVoters(formerVoters []base.ReplicaID) {
+	for _, id := range formerVoters {
+		if !slices.Contains(t.membership.voters, id) {
+			t.removedVoters, t.removalTime = append(t.removedVoters, id), t.core.now
+		}
+	}
+}
+
+// sendRemovalNotice tells a replica that is no voter that it is not current. A removed one gets neither entries nor queries,
+// and need not have learned of its removal. The notice is a negative itemCatchUpReply, which followers of earlier releases ignore.
+func (t *lagTracker) sendRemovalNotice(to base.ReplicaID) {
+	if !slices.Contains(t.membership.voters, to) {
+		t.core.sendSignal(to, signal{kind: itemCatchUpReply, group: t.group, term: t.hardState.Term})
+	}
+}
+
+func (t *lagTracker) handleCatchUpReply(from base.ReplicaID, reply signal) {
+	switch {
+	case reply.term != t.hardState.Term:
+	case t.isLeader():
+		t.setCurrent(from, reply.round != 0)
+	case from == t.leader:
+		t.currentTerm, t.query = 0, signal{}
 	}
 }
 

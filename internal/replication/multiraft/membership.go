@@ -120,9 +120,12 @@ func decodeMembershipChange(entry *raftpb.Entry) (change raftpb.ConfChangeV2) {
 // applyMembershipChange makes a committed change take effect in Raft.
 func (r *replica) applyMembershipChange(change raftpb.ConfChangeV2) {
 	targetVersion, _ := binary.Uvarint(change.Context)
-	confState := r.node.ApplyConfChange(change)
+	confState, formerVoters := r.node.ApplyConfChange(change), r.membership.voters
 	r.membership = buildMembership(*confState, max(targetVersion, r.membership.targetVersion), r.membership.highestID)
 	r.leadership.isQuiescent, r.leadership.isSettled, r.leadership.settleIndex = false, false, 0
+	if r.isLeader() {
+		r.lag.recordRemovedVoters(formerVoters)
+	}
 	r.handleMembershipChange()
 }
 

@@ -68,12 +68,11 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 		}
 	case itemLeaderQuery:
 		r.leadership.isQuiescent = r.leadership.isQuiescent && item.round >= r.hardState.Commit
+		r.lag.sendRemovalNotice(from)
 	case itemCatchUpQuery:
 		r.lag.handleCatchUpQuery(from, item)
 	case itemCatchUpReply:
-		if r.isLeader() && item.term == r.hardState.Term {
-			r.lag.setCurrent(from, item.round != 0)
-		}
+		r.lag.handleCatchUpReply(from, item)
 	case itemStateNeeded:
 		r.receiver.handleStateNeeded(from, item)
 	case itemCommitNotice:

@@ -48,7 +48,7 @@ const (
 	itemLeaderQuery
 	itemResignation
 	// itemCatchUpQuery names an index. The follower repeats it in an itemCatchUpReply once it has that
-	// entry and applies promptly. A reply with index 0 withdraws earlier ones.
+	// entry and applies promptly. A reply with index 0 withdraws earlier ones. From a leader, it is a removal notice.
 	itemCatchUpQuery
 	itemCatchUpReply
 	// itemStateNeeded tells a follower to fetch a state of at least the given index.

@@ -23,7 +23,8 @@ func (c *checker) joinLaterCopies(ctx context.Context) error {
 	history := c.Host.GetHistory()
 	err := c.claims.updateClaims(func(claims *storedClaims) bool {
 		// The rest of the gap shows a silent peer that returns with its current disk that its writes were lost.
-		if c.start.isNewFork || len(c.start.selectByAnswer(c.start.peers, answerNone)) == 0 {
+		knowsAllPeers := c.start.isNewFork || len(c.start.selectByAnswer(c.start.peers, answerNone)) == 0
+		if knowsAllPeers {
 			claims.CopiedSequence = history.GetRunStart() - 1
 		}
 		required := map[base.NodeID][]rollback.EntryID{}
@@ -32,7 +33,9 @@ func (c *checker) joinLaterCopies(ctx context.Context) error {
 			if response.IsOpen {
 				required[nodes[index]] = response.NearestCommitted
 			}
-			claims.CopiedSequence = max(claims.CopiedSequence, response.SeenSequence, response.RecordedSequence)
+			if knowsAllPeers || c.start.hasLaterCopy {
+				claims.CopiedSequence = max(claims.CopiedSequence, response.SeenSequence, response.RecordedSequence)
+			}
 		}
 		claims.RequiredEntries = required
 		if c.start.isNewFork || c.start.peersStoreClaims {

@@ -143,8 +143,6 @@ func (s *start) findPossibleJointRollback() wait {
 	return wait{reasonUnreadRecords, suspects}
 }
 
-// isAmongCopies reports whether the operator has declared a start from copies, of which this disk may not be the
-// latest. A silent peer of an accepted disk may be no copy, and must find out later that its writes were lost.
-func (s *start) isAmongCopies() bool {
-	return s.isNewFork || s.isBehind && (s.hasLaterCopy || len(s.selectByAnswer(s.peers, answerNone)) == 0)
-}
+// isAmongCopies reports whether the operator has declared a start from copies. Even the disk that was copied last can
+// have a replica that lags.
+func (s *start) isAmongCopies() bool { return s.isNewFork || s.isBehind }

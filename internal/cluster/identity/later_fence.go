@@ -35,10 +35,15 @@ type laterHistory struct {
 	hasLaterNodes bool
 }
 
-// laterFence stops the nodes that joined after the topology accepted.
+// isRequired reports whether a failure of the store is retried even after another acceptance.
+func (h laterHistory) isRequired() bool { return h.isDiskStore && h.hasLaterNodes }
+
+// laterFence stops the nodes that joined after the topology accepted, and the silent ones that it lists.
 type laterFence struct {
 	*checker
 	accepted *topology.Topology
+	// hasSilentMajority is the result of start.hasSilentMajority.
+	hasSilentMajority bool
 	// hasRecordedNodes is set if the records in the disk's own store name later nodes.
 	hasRecordedNodes bool
 	// hasRepository is set if that store has answered during this start.
@@ -117,7 +122,7 @@ func (f *laterFence) listHistories() (histories []laterHistory, err error) {
 	if err := f.classifyError(err); err != nil {
 		return nil, err
 	}
-	if f.hasRecordedNodes && !slices.ContainsFunc(successors, origin.HasSameFence) {
+	if (f.hasRecordedNodes || f.hasSilentMajority) && !slices.ContainsFunc(successors, origin.HasSameFence) {
 		successors = append(successors, origin)
 	}
 	scopesWithLaterNodes := map[string]bool{}
@@ -131,10 +136,15 @@ func (f *laterFence) listHistories() (histories []laterHistory, err error) {
 			}
 			history.hasLaterNodes = slices.ContainsFunc(tokens, func(token string) bool { return f.GetTopology().FindToken(token) == nil })
 		}
-		scopesWithLaterNodes[history.Scope.ID] = scopesWithLaterNodes[history.Scope.ID] || history.hasLaterNodes
+		scopesWithLaterNodes[history.Scope.ID] = scopesWithLaterNodes[history.Scope.ID] || f.needsFence(history)
 		histories = append(histories, history)
 	}
 	return slices.DeleteFunc(histories, func(history laterHistory) bool { return !scopesWithLaterNodes[history.Scope.ID] }), nil
+}
+
+// needsFence reports whether history can have nodes that serve without the accepted ones.
+func (f *laterFence) needsFence(history laterHistory) bool {
+	return history.hasLaterNodes || f.hasSilentMajority
 }
 
 // fenceHistories is one attempt of fenceLaterNodes.
@@ -149,11 +159,11 @@ func (f *laterFence) fenceHistories() error {
 	for index, history := range histories {
 		observations.Go(func() (err error) {
 			isRunning[index], err = f.observeHistory(ctx, history)
-			if history.isDiskStore || errors.Is(err, errLaterCoordinatorRuns) {
+			if history.isRequired() || errors.Is(err, errLaterCoordinatorRuns) {
 				return err
 			}
 			// A lost store does not count as running, because the later nodes may have returned to another store of the scope.
-			isRunning[index] = isRunning[index] || err != nil && history.hasLaterNodes
+			isRunning[index] = isRunning[index] || err != nil && f.needsFence(history)
 			return f.classifyError(err)
 		})
 	}
@@ -165,9 +175,9 @@ func (f *laterFence) fenceHistories() error {
 	for index, history := range histories {
 		runningScopes[history.Scope.ID] = runningScopes[history.Scope.ID] || isRunning[index]
 	}
-	histories = slices.DeleteFunc(histories, func(history laterHistory) bool { return !history.hasLaterNodes || runningScopes[history.Scope.ID] })
+	histories = slices.DeleteFunc(histories, func(history laterHistory) bool { return !f.needsFence(history) || runningScopes[history.Scope.ID] })
 	for _, history := range histories {
-		if err = f.writeAbandonment(history); !history.isDiskStore {
+		if err = f.writeAbandonment(history); !history.isRequired() {
 			err = f.classifyError(err)
 		}
 		if err != nil {
@@ -176,6 +186,10 @@ func (f *laterFence) fenceHistories() error {
 	}
 	f.laterNodes.fenceObstacle.Store(nil)
 	var leaseWaits errgroup.Group
+	if f.hasSilentMajority && len(histories) > 0 {
+		// Their records cannot end this wait, because a listed node that renews its record may also be an accepted one.
+		leaseWaits.Go(func() error { return syncutil.Sleep(f.Context, lease.ReformedFenceDuration) })
+	}
 	for _, history := range histories {
 		leaseWaits.Go(func() error {
 			if history.isDiskStore {
@@ -226,13 +240,19 @@ func (f *laterFence) observeHistory(ctx context.Context, history laterHistory) (
 	return true, nil
 }
 
-func (f *laterFence) writeAbandonment(history laterHistory) error {
+func (f *laterFence) writeAbandonment(history laterHistory) (err error) {
 	// A successor above the accepted topology was written by a cluster that has outlived any abandonment up to its version.
 	outlivedVersion, newest := f.diskTopology.Version, f.accepted
 	if history.TopologyVersion > f.GetTopology().Version {
 		outlivedVersion, newest = history.TopologyVersion, &topology.Topology{Version: history.TopologyVersion}
 	}
-	if err := history.store.WriteAbandonment(f.Context, outlivedVersion, system.ComputeVersionAfterCopy(newest), f.accepted.LastNodeID); err != nil {
+	version := system.ComputeVersionAfterCopy(newest)
+	if history.hasLaterNodes {
+		err = history.store.WriteAbandonment(f.Context, outlivedVersion, version, f.accepted.LastNodeID)
+	} else {
+		err = history.store.WriteAcceptanceFence(f.Context, outlivedVersion, version, f.GetID())
+	}
+	if err != nil {
 		return err
 	}
 	f.loadAbandonedVersion(f.Context, history.store)

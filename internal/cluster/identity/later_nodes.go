@@ -36,7 +36,7 @@ type laterNodeTable struct {
 	// areRecordsQuiet is set once watchLaterRecords has ended, and hasFenceEnded once fenceLaterNodes has.
 	areRecordsQuiet, hasFenceEnded atomic.Bool
 	watchOnce, fenceOnce           sync.Once
-	// hasHistories is set once fenceLaterNodes has found the records of later nodes.
+	// hasHistories is set once fenceLaterNodes has found a history that needs a fence.
 	hasHistories atomic.Bool
 	// hasCaller is set if a later node has called during its current attempt.
 	hasCaller atomic.Bool
@@ -82,6 +82,18 @@ func (t *laterNodeTable) isLocalNode(node base.NodeID) bool {
 	return nodes != nil && slices.Contains(*nodes, node)
 }
 
+// hasSilentMajority reports whether the nodes of current that have not answered are enough for the majority of a shard,
+// which may have moved to them after the state of the disk. A node that is no witness counts as silent.
+func (s *start) hasSilentMajority(current *topology.Topology) bool {
+	silentCount := 0
+	for _, node := range current.Nodes {
+		if node.ID != s.self && node.Mode != topology.ModeLost && !s.hasAnswered(node.ID) {
+			silentCount++
+		}
+	}
+	return silentCount > current.ReplicationFactor/2
+}
+
 // stopLaterNodes precedes the admission of a disk, and returns the zero value once no later node can serve. They are told to
 // stop only if a majority of the system group is rolled back, because they could otherwise belong to a cluster that continues.
 func (c *checker) stopLaterNodes() wait {
@@ -107,6 +119,7 @@ func (c *checker) stopLaterNodes() wait {
 	needsFence := later.excludingVersion.Load() != 0 && (len(recorded) > 0 || c.start.isRecordRead[c.GetID()])
 	if needsFence {
 		fence := &laterFence{checker: c, accepted: current, hasRecordedNodes: len(recorded) > 0, hasRepository: c.start.isRecordRead[c.GetID()]}
+		fence.hasSilentMajority = c.start.hasSilentMajority(current)
 		later.fenceOnce.Do(func() { c.Routines.Go(fence.fenceLaterNodes) })
 	}
 	isFencing := needsFence && !later.hasFenceEnded.Load()

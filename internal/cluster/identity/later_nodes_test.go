@@ -25,7 +25,7 @@ func newAcceptedChecker(t *testing.T, version base.ClusterVersion) (c *checker, 
 	node.Logger = slog.New(slog.DiscardHandler)
 	node.ResetTopology(editor.Topology)
 	c = NewGuard(node).checker
-	c.start, c.recordedNodes = newStart(disk{isBehind: true}), nodeIDs{1, 2}
+	c.start, c.recordedNodes = newStart(disk{self: 1, isBehind: true}), nodeIDs{1, 2}
 	c.diskTopology, c.start.isRecordRead[c.GetID()] = editor.Topology, true
 	acceptDisk(t, c)
 	c.laterNodes.excludingVersion.Store(editor.Version) // The node has no transport to recheck.

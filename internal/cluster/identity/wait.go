@@ -25,10 +25,10 @@ const (
 	reasonObservation      waitReason = "a peer is silent"
 	reasonLaterCopy        waitReason = "a later copy of a shard has writes that this disk lacks"
 	reasonUncheckedWitness waitReason = "a starting peer has seen a later state of this disk"
-	reasonLaterNodes       waitReason = "nodes that joined after the state of this disk may still serve"
+	reasonLaterNodes       waitReason = "nodes that are silent, or that joined after the state of this disk, may still serve"
 	reasonLaterSearch      waitReason = "nodes may have joined after the state of this disk"
-	reasonLaterCoordinator waitReason = "a node that joined after the state of this disk runs as the coordinator"
-	reasonLaterRepository  waitReason = "nodes that joined after the state of this disk may use a repository that is unavailable"
+	reasonLaterCoordinator waitReason = "a node that is silent, or that joined after the state of this disk, runs as the coordinator"
+	reasonLaterRepository  waitReason = "nodes that are silent, or that joined after the state of this disk, may use a repository that is unavailable"
 	reasonLaterGeneration  waitReason = "the disk was copied after a restore, and those of the system group before it"
 	reasonMove             waitReason = "the node has a new peer address"
 )

@@ -86,7 +86,7 @@ func (g *Grantor) publishFence(ctx context.Context) (fence, error) {
 
 func (g *Grantor) writeFence(ctx context.Context, current *topology.Topology, location string) error {
 	written, store := newFence(current), g.holder.Witness.GetStore(current).WithLocation(location)
-	return store.WriteValue(ctx, store.GetFenceName(), witness.Value{Version: fmt.Sprintf("%020d-%d-%d", written.version, written.failureTimeMillis, g.holder.GetID())})
+	return store.WriteValue(ctx, store.GetFenceName(), witness.NewFenceValue(written.version, written.failureTimeMillis, g.holder.GetID()))
 }
 
 // FenceAbsentNodes returns once no node answers clients by an older topology than the current one, and

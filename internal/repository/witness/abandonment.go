@@ -55,8 +55,23 @@ func (s Store) ReadAbandonedVersion(ctx context.Context) (uint64, error) {
 // WriteAbandonment fences every topology below version that has nodes after lastNodeID. It keeps an abandonment above
 // diskVersion, because the accepted cluster may already run on a version between the two.
 func (s Store) WriteAbandonment(ctx context.Context, diskVersion, version uint64, lastNodeID base.NodeID) error {
+	return s.writeUnlessAbandoned(ctx, diskVersion, Value{Version: fmt.Sprintf(abandonmentFormat, version), Body: strconv.AppendUint(nil, uint64(lastNodeID), 10)})
+}
+
+// WriteAcceptanceFence writes the fence that author would publish as a coordinator at version. A topology below version then gets no
+// lease from the repository, and its coordinator serves only if it reaches author. It keeps an abandonment above diskVersion.
+func (s Store) WriteAcceptanceFence(ctx context.Context, diskVersion, version uint64, author base.NodeID) error {
+	return s.writeUnlessAbandoned(ctx, diskVersion, NewFenceValue(version, 0, author))
+}
+
+// NewFenceValue returns the fence of the coordinator author at the topology version.
+func NewFenceValue(version uint64, failureTimeMillis int64, author base.NodeID) Value {
+	return Value{Version: fmt.Sprintf("%020d-%d-%d", version, failureTimeMillis, author)}
+}
+
+func (s Store) writeUnlessAbandoned(ctx context.Context, diskVersion uint64, fence Value) error {
 	if storedVersion, err := s.ReadAbandonedVersion(ctx); err != nil || storedVersion > diskVersion {
 		return err
 	}
-	return s.WriteValue(ctx, s.GetFenceName(), Value{Version: fmt.Sprintf(abandonmentFormat, version), Body: strconv.AppendUint(nil, uint64(lastNodeID), 10)})
+	return s.WriteValue(ctx, s.GetFenceName(), fence)
 }

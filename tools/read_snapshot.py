@@ -25,6 +25,7 @@ STAGED_INDEX = 1
 MAX_FRAME_BYTES = 256 << 20
 ID_PATTERN = r"[0-9a-z]{1,64}-[0-9]{6,}(-[0-9a-z]{8})?"
 NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z._-]{0,99}"
+ID_ADVICE = "give the id of a snapshot, or the exact cut_time of a recovery point"
 RECORD_HEADER, RECORD_INTENT, RECORD_VALUE, RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION = 0x00, 0x01, 0x10, 0x11, 0x12
 RECORD_VOTE_UPDATES, RECORD_VOTE_PAGE = 0x05, 0x06
 IGNORED_RECORDS = (0x02, 0x03, 0x04, 0x0F)
@@ -136,20 +137,52 @@ def parse_time(text):
     return datetime.datetime.fromisoformat(match[1] + match[3].replace("Z", "+00:00")), int((match[2] or "").ljust(9, "0"))
 
 
+def read_head(directory):
+    return read_envelope(min(directory.glob("[0-9]" * 9 + "/" + "[0-9]" * 3)), "statement")
+
+
 def find_recovery_point(repository, time, cluster_id):
-    """Returns the manifest of the newest recovery point at or before time."""
+    """Returns the manifest of the newest recovery point at or before time. It refuses a time that the recovery points do not cover."""
     directories = [path for path in repository.glob("sequence/*") if cluster_id in (None, path.name)]
     require(len(directories) == 1, f"{len(directories)} clusters match, expected 1; give --source-cluster")
-    head = read_envelope(min(directories[0].glob("[0-9]" * 9 + "/" + "[0-9]" * 3)), "statement")
+    head = read_head(directories[0])
+    next_run, next_manifest = None, None
     for run in reversed(head.get("runs", [])):
         if run.get("is_replaced"):
+            next_run, next_manifest = None, None
             continue
+        if next_run and not next_run.get("is_adjacent"):
+            next_manifest = None
         for number in range(run["last"]["number"], run["first"]["number"] - 1, -1):
             name = f"{999_999_999_999 - number:012}"
             manifest = read_envelope(directories[0] / name[:9] / name[9:], "statement")["manifest"]
-            if time == "now" or parse_time(manifest["cut_time"]) <= parse_time(time):
+            if time == "now":
+                require_newest_state(repository, head, manifest)
                 return manifest
+            if parse_time(manifest["cut_time"]) <= parse_time(time):
+                is_covered = next_manifest is not None and next_manifest["generation"] == manifest["generation"]
+                require(is_covered or parse_time(manifest["cut_time"]) == parse_time(time), f"the recovery points end or have a gap after {manifest['id']}; {ID_ADVICE}")
+                return manifest
+            next_manifest = manifest
+        next_run = run
     raise LookupError("no recovery point is that old")
+
+
+def require_newest_state(repository, head, point):
+    """Fails if repository shows a later cut, series or restore than point, or a move of the cluster. head is that of the series of point."""
+    series = head["cluster_id"]
+    require(head["manifest"]["id"] == point["id"], f"the newest cut is {head['manifest']['id']}, not the recovery point {point['id']}; {ID_ADVICE}")
+    cluster_id = re.sub(r"(?<=.{8})(0[0-9a-f]{8})+$", "", series)
+    for directory in repository.glob(f"sequence/{cluster_id}*"):
+        is_later = directory.name != series and parse_time(read_head(directory)["time"]) > parse_time(point["cut_time"])
+        require(not is_later, f"the cluster has continued in the series {directory.name}; {ID_ADVICE}")
+    records = [head, *(read_envelope(path, "history") for path in repository.glob(f"history/{series}/" + "[0-9]" * 12))]
+    restores = [event for record in records for event in record.get("events", []) if event["kind"] == "restore" and event["generation"] > point["generation"]]
+    source_id = max(restores, key=lambda event: event["generation"])["snapshot"]["id"] if restores else point["id"]
+    require(source_id == point["id"], f"a restore of {source_id} has replaced the data of {point['id']}; {ID_ADVICE}")
+    for path in sorted(repository.glob(f"witness/{series}/registers/notice/" + "[0-9]" * 12))[-1:]:
+        notice = read_envelope(path, "register")
+        require(notice.get("stored_in") in (None, notice["repository"]), f"the cluster has moved to the repository {notice['repository']}; {ID_ADVICE}")
 
 
 def read_piece(pack, piece):

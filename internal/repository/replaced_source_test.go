@@ -15,6 +15,11 @@ func TestRestoreRefusesATimeAtWhichTheDataOfItsCutWasReplaced(t *testing.T) {
 		if _, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), selector, ""); !errors.Is(err, expected) {
 			t.Errorf("error of %s = %v, expected %v", selector, err, expected)
 		}
+		selected, err := NewSelector(c.target).Resolve(t.Context(), selector, "")
+		mustSucceed(t, err)
+		if err := NewSelector(c.target).CheckTimeIsCovered(t.Context(), selector, selected); !errors.Is(err, expected) {
+			t.Errorf("a reader's error of %s = %v, expected %v", selector, err, expected)
+		}
 	}
 	source, replaced := c.publishCut(KindManual), c.publishCut(KindPoint)
 	restoreTime := replaced.CutTime.Add(3 * time.Second)
@@ -53,4 +58,20 @@ func TestRestoreInALaterSeriesReplacesOnlyEarlierCuts(t *testing.T) {
 	c.publishCut(KindManual)
 	_, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), "@now", "")
 	mustSucceed(t, err)
+}
+
+func TestHoldOfARetiredClusterRefusesATimeAtWhichTheDataOfItsCutWasReplaced(t *testing.T) {
+	c, _ := newMapCluster(t)
+	source, replaced := c.publishCut(KindManual), c.publishCut(KindManual)
+	restoreTime := replaced.CutTime.Add(3 * time.Second)
+	c.publish(Change{Events: []Event{{Kind: EventRestore, Time: restoreTime, Snapshot: source.GetLink(), Generation: replaced.Generation + 1}}})
+	retired, err := OpenRetiredCluster(t.Context(), c.target, replaced.GetSeries(), "operator")
+	mustSucceed(t, err)
+	for selector, expected := range map[string]error{
+		"@now": ErrTimeInGap, formatTimeSelector(restoreTime): ErrTimeInGap, formatTimeSelector(replaced.CutTime): nil, source.ID: nil,
+	} {
+		if err := retired.AddHold(t.Context(), selector, "audit"); !errors.Is(err, expected) {
+			t.Errorf("error of a hold on %s = %v, expected %v", selector, err, expected)
+		}
+	}
 }

@@ -36,15 +36,15 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 	case err != nil || !isTime:
 		return manifest, err
 	}
-	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(manifest.ID))
-	if err == nil {
-		err = s.checkNotReplaced(ctx, head, manifest, limit)
-	}
-	if err != nil {
-		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
+	if err := s.checkNotReplaced(ctx, selector, manifest, limit); err != nil {
+		return Manifest{}, err
 	}
 	if limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
 		return manifest, s.checkRepositoryInUse(ctx, selector, manifest, limit)
+	}
+	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(manifest.ID))
+	if err != nil {
+		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
 	}
 	if next, isInGap := head.findGap(limit, manifest, idlePointInterval); isInGap && next.ID != "" {
 		return Manifest{}, newGapError(selector, manifest, limit, fmt.Sprintf("the next recovery point is %s, cut at %s", next.ID, next.CutTime.Format(time.RFC3339Nano)))
@@ -56,12 +56,15 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 }
 
 // CheckTimeIsCovered fails if selector is a time long after selected, at which a recovery point was due and none has followed,
-// or a time at which the cluster may have used another repository.
+// a time at which a restore had replaced the data of selected, or a time at which the cluster may have used another repository.
 func (s Selector) CheckTimeIsCovered(ctx context.Context, selector string, selected Manifest) error {
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // Resolve has checked it.
 	if !isTime {
 		return nil
+	}
+	if err := s.checkNotReplaced(ctx, selector, selected, limit); err != nil {
+		return err
 	}
 	if !limit.Equal(maxTime) && limit.Sub(selected.CutTime) > idlePointInterval+maxPointDelay {
 		if err := s.checkNotAfterLastPoint(ctx, selector, selected, limit); err != nil {
@@ -106,18 +109,25 @@ func (s Selector) checkNotDamaged(ctx context.Context, cut Manifest) error {
 }
 
 // checkNotReplaced fails if the last restore up to limit replaced the data of selected with that of another cut.
-func (s Selector) checkNotReplaced(ctx context.Context, head Statement, selected Manifest, limit time.Time) error {
-	restores, err := s.listLaterRestores(ctx, head, selected)
+func (s Selector) checkNotReplaced(ctx context.Context, selector string, selected Manifest, limit time.Time) error {
+	var restores []Event
+	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(selected.ID))
+	if err == nil {
+		restores, err = s.listLaterRestores(ctx, head, selected)
+	}
+	if err != nil {
+		return fmt.Errorf("resolve %s: %w", selector, err)
+	}
 	restores = slices.DeleteFunc(restores, func(event Event) bool { return event.Time.After(limit) })
-	if err != nil || len(restores) == 0 {
-		return err
+	if len(restores) == 0 {
+		return nil
 	}
 	last := slices.MaxFunc(restores, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	if last.Snapshot.ID == selected.ID {
 		return nil
 	}
-	return fmt.Errorf("%w: the last cut before it is %s, but a restore replaced its data at %s with %s of the repository %s; restore one of them by its id",
-		ErrTimeInGap, selected.ID, last.Time.Format(time.RFC3339), last.Snapshot.ID, last.Repository)
+	return fmt.Errorf("resolve %s: %w: the last cut before it is %s, but a restore replaced its data at %s with %s of the repository %s; give one of them by its id",
+		selector, ErrTimeInGap, selected.ID, last.Time.Format(time.RFC3339), last.Snapshot.ID, last.Repository)
 }
 
 // listLaterRestores returns each EventRestore after selected, in its series and in those under which its cluster has continued.

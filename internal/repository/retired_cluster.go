@@ -90,7 +90,9 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 		err = checkOwnID(c.ID, manifest.ID)
 	}
 	// Here @now means the last cut of the series, wherever its cluster has continued.
-	if limit, _ := ParseTime(strings.TrimPrefix(selector, "@")); err == nil && !limit.Equal(maxTime) {
+	if limit, _ := ParseTime(strings.TrimPrefix(selector, "@")); err == nil && limit.Equal(maxTime) {
+		err = NewSelector(c.repository).checkNotReplaced(ctx, selector, manifest, limit)
+	} else if err == nil {
 		err = NewSelector(c.repository).CheckTimeIsCovered(ctx, selector, manifest)
 	}
 	if err != nil {

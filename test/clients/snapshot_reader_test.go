@@ -116,9 +116,9 @@ func hasBase(t *testing.T, cluster *clustertest.Cluster, id string) bool {
 	return slices.ContainsFunc(shards, func(shard repository.Shard) bool { return len(shard.Pieces) > 1 })
 }
 
-func runPythonReader(t *testing.T, directory, selector string) ([]byte, error) {
+func runPythonReader(t *testing.T, directory, selector string, flags ...string) ([]byte, error) {
 	script := filepath.Join(clustertest.FindModuleRoot(t), "tools", "read_snapshot.py")
-	return devcluster.RunCommand(clustertest.NewContext(t), findPython(), nil, script, directory, selector)
+	return devcluster.RunCommand(clustertest.NewContext(t), findPython(), nil, append([]string{script, directory, selector}, flags...)...)
 }
 
 func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T) {

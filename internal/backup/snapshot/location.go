@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -111,14 +112,19 @@ func (c *coordinator) probeNode(ctx context.Context, node base.NodeID, request p
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.cancelWhenDown(ctx, cancel, node)
+	var relayErr error
 	for {
-		_, err := probeMethod.Call(ctx, c.config.Transport, node, request)
+		isRelayed := c.system.Node.ChooseRelay(node) != 0
+		_, err := system.CallWithLinkCheck(ctx, c.system.Node, node, probeMethod, request)
 		_, isRemote := errors.AsType[*transport.RemoteError](err)
+		if isRemote && isRelayed { // The relay may have failed to reach node.
+			isRemote, relayErr = false, err
+		}
 		if listed := c.system.GetTopology().GetNode(node); err == nil || !isRemote && (listed == nil || listed.IsDown) {
 			return nil
 		}
 		if isRemote || syncutil.Sleep(ctx, probeRetryInterval) != nil {
-			return fmt.Errorf("node %d: %w", node, err)
+			return fmt.Errorf("node %d: %w", node, cmp.Or(relayErr, err))
 		}
 	}
 }

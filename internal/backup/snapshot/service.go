@@ -107,7 +107,7 @@ func NewService(config Config) *Service {
 	handleMethod(s, checkpointsMethod, s.recordCheckpoints)
 	handleMethod(s, scrubMethod, s.scrubPieces)
 	handleMethod(s, listRecipientsMethod, s.listRecipients)
-	handleMethod(s, probeMethod, s.answerProbe)
+	system.HandleWithRelay(config.Transport, probeMethod, s.answerProbe)
 	handleMethod(s, checkAccessMethod, s.checkAccess)
 	s.routines.Go(s.followChangeFloors)
 	s.routines.Go(s.followCheckpointPolicy)

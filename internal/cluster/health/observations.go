@@ -74,6 +74,14 @@ func (o Observations) ListDeadLinks(current *topology.Topology) (links []topolog
 			}
 		}
 	}
+	// A new coordinator keeps a link until both ends have reported. Otherwise it could return its role to a node that gave it up for that link.
+	for _, link := range current.DeadLinks {
+		_, hasFirstReport := o.Health[link[0]]
+		_, hasSecondReport := o.Health[link[1]]
+		if current.IsUp(link[0]) && current.IsUp(link[1]) && (!hasFirstReport || !hasSecondReport) {
+			links = append(links, link)
+		}
+	}
 	slices.SortFunc(links, func(a, b topology.Link) int { return slices.Compare(a[:], b[:]) })
 	return slices.Compact(links)
 }

@@ -15,13 +15,19 @@ const maxLeaderPasses = 8
 // placement is unchanged when they end.
 func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID) base.NodeID {
 	shard := current.GetShard(id)
-	isEligible := func(node base.NodeID) bool {
+	canSucceed := func(node base.NodeID) bool {
 		return current.GetNode(node).CanLead() && !slices.Contains(current.DeadLinks, topology.NewLink(self, node))
 	}
+	// A leader that would stall a move is excluded only in favor of one that would not, so no transfer is undone for this reason.
+	hasUnstalledVoter := slices.ContainsFunc(shard.Replicas, func(replica base.ReplicaID) bool {
+		return shard.IsMoving && !shard.IsArriving(replica) && canSucceed(replica.Node()) && !stallsMove(current, shard, replica.Node())
+	})
+	isExcluded := func(node base.NodeID) bool { return hasUnstalledVoter && stallsMove(current, shard, node) }
+	isEligible := func(node base.NodeID) bool { return canSucceed(node) && !isExcluded(node) }
 	if isEligible(shard.PreferredLeader) {
 		return shard.PreferredLeader
 	}
-	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow && !node.IsPartitioned && !node.IsFaulty {
+	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow && !node.IsPartitioned && !node.IsFaulty && !isExcluded(self) {
 		return 0
 	}
 	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !isEligible(node) })
@@ -32,6 +38,13 @@ func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID)
 	slices.Sort(candidates)
 	blockLength := max(1, current.GetShardCount()/len(current.Nodes)/len(candidates))
 	return candidates[int(id)/blockLength%len(candidates)]
+}
+
+// stallsMove reports whether a dead link would keep the arriving replica of shard from following leader.
+func stallsMove(current *topology.Topology, shard *topology.Shard, leader base.NodeID) bool {
+	return slices.ContainsFunc(shard.Replicas, func(replica base.ReplicaID) bool {
+		return shard.IsArriving(replica) && slices.Contains(current.DeadLinks, topology.NewLink(leader, replica.Node()))
+	})
 }
 
 // leaderBalancer evens the number of slots for which each node is the preferred leader.

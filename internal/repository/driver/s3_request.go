@@ -160,7 +160,7 @@ type request[Output any] struct {
 	try                      func(context.Context) (Output, error)
 	order                    tryOrder
 	hedgeDelay, stallTimeout time.Duration
-	// minTryDuration postpones the cancellation of stalled tries. Further ones start beside them instead.
+	// minTryDuration postpones the cancellation of stalled tries. A further one starts beside them after each stallTimeout instead.
 	minTryDuration time.Duration
 	tryCount       int
 }
@@ -190,7 +190,7 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 	ticker := time.NewTicker(stallCheckInterval)
 	defer ticker.Stop()
 	// Counting ticks keeps a pause of this process from looking like a stalled server.
-	var idleTime time.Duration
+	var idleTime, newestTryIdleTime time.Duration
 	maxIdleTime := max(r.stallTimeout, r.minTryDuration)
 	for idleTime < maxIdleTime {
 		select {
@@ -200,12 +200,13 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 				return result.output, result.err
 			}
 		case <-ticker.C:
-			idleTime += stallCheckInterval
+			idleTime, newestTryIdleTime = idleTime+stallCheckInterval, newestTryIdleTime+stallCheckInterval
 			if hasProgress.Swap(false) {
-				idleTime = 0
+				idleTime, newestTryIdleTime = 0, 0
 			}
-			if r.order == hedged && idleTime >= r.hedgeDelay && r.tryCount < maxTryCount && idleTime < maxIdleTime {
-				r.hedgeDelay += min(r.hedgeDelay, r.stallTimeout)
+			isHedgeDue := idleTime >= r.hedgeDelay || newestTryIdleTime >= r.stallTimeout
+			if r.order == hedged && isHedgeDue && r.tryCount < maxTryCount && idleTime < maxIdleTime {
+				r.hedgeDelay, newestTryIdleTime = 2*r.hedgeDelay, 0
 				startTry()
 			}
 		}

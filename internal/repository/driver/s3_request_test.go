@@ -80,3 +80,24 @@ func TestEndlessRetriesOutlastTheLimitOfTries(t *testing.T) {
 		t.Errorf("error = %v after %d reports, expected none after 2", err, reportCount)
 	}
 }
+
+// The body of each try is progress, so the hedge delays would add up.
+func TestKeptTriesAreAtMostAStallTimeoutApart(t *testing.T) {
+	for _, hasBody := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const outageDuration = 17 * time.Second
+			startTime := time.Now()
+			ctx := WithResendProgressLimit(t.Context(), time.Minute)
+			_, _, err := runRequest(ctx, &s3Bucket{}, hedged, func(ctx context.Context) (bool, error) {
+				ctx.Value(transferProgressKey{}).(*atomic.Bool).Store(hasBody)
+				if time.Since(startTime) < outageDuration {
+					<-ctx.Done()
+				}
+				return true, ctx.Err()
+			})
+			if duration := time.Since(startTime); err != nil || duration > outageDuration+stallTimeout {
+				t.Errorf("hasBody = %t: the request ended after %s with error %v", hasBody, duration, err)
+			}
+		})
+	}
+}

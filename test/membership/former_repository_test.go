@@ -51,6 +51,44 @@ func TestCloneThatLeavesAnUnreadRepositoryWritesThereOnlyOnceItsOriginalHasStopp
 	clustertest.WaitUntil(t, checkMoveRecorded)
 }
 
+// After a rollback, the clone claims in a scope that its original's repository lacks, so it sees no claim there.
+func TestRolledBackCloneWritesNoNoticeToTheRepositoryThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}
+	r.MustCreateSnapshot()
+	status, node, originalPath, copyPath := getStatus(t, r.Cluster), r.Nodes()[0], r.Repository+".original", filepath.Join(t.TempDir(), "copy")
+	r.rolledBack = node
+	r.Must(errors.Join(node.Terminate(), os.Rename(r.Repository, originalPath), os.WriteFile(r.Repository, nil, 0o600), node.Start()))
+	location := filepath.Join(t.TempDir(), "own")
+	clustertest.WaitUntil(t, func() error {
+		_, err := r.RunAdmin(t.Context(), "snapshot", "settings", "--repository", location)
+		return err
+	})
+	r.MustCreateSnapshot()
+	time.Sleep(3 * time.Second) // The notice becomes a late one.
+	r.Must(errors.Join(node.Terminate(), node.SaveDisk(copyPath), node.Start()))
+	clustertest.WaitUntil(t, func() error {
+		_, err := r.RunAdmin(t.Context(), "snapshot", "create")
+		return err
+	})
+	r.Must(errors.Join(node.Terminate(), node.RollBackDisk(copyPath)))
+	r.acceptDisks(node)
+	r.Must(node.Start())
+	clustertest.WaitUntil(t, func() error {
+		_, err := r.RunAdmin(t.Context(), "snapshot", "create")
+		return err
+	})
+
+	r.Must(errors.Join(os.Symlink(originalPath, r.Repository+".link"), os.Rename(r.Repository+".link", r.Repository)))
+	store := new(witness.Client).GetStore(topology.New(status.ClusterID, 1, originalPath).Topology)
+	for range 20 {
+		time.Sleep(250 * time.Millisecond)
+		if notice, err := store.ReadNotice(t.Context(), status.ClusterID); err != nil || notice.Repository != "" {
+			t.Fatalf("notice in the original's repository = %+v, error = %v", notice, err)
+		}
+	}
+}
+
 // The record in the other repository is that of a node which left before the copy, or joined and left after it.
 func TestAcceptedDiskServesIfOnlyALaterRepositoryHasAnUnknownNode(t *testing.T) {
 	t.Parallel()

@@ -26,6 +26,14 @@ const (
 	lateNoticePrefix = "recovery/late-notices/"
 )
 
+// queuedNotice is a document of queueNotices, or a late notice.
+type queuedNotice struct {
+	witness.Notice
+	// Scope is the document witness.ScopeKey from when the notice became late. In a later scope, the former repository
+	// shows no claims, even if it belongs to the running original of this cluster.
+	Scope string `json:"scope,omitempty"`
+}
+
 // recordNotices runs until ctx ends. It writes the notices concurrently, so that a hung repository delays no other.
 func (s *Service) recordNotices(ctx context.Context, coordinator *cluster.Coordinator) {
 	var activeVersions sync.Map
@@ -86,17 +94,22 @@ func (s *Service) queueNotices(ctx context.Context, coordinator *cluster.Coordin
 // flushNotice writes a document of queueNotices to the repository that its key names, and deletes it. A former
 // repository may be lost for good, so its notice becomes a late one once no node needs it.
 func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordinator, document system.Document) error {
-	var notice witness.Notice
-	if err := json.Unmarshal(document.Value, &notice); err != nil {
+	var queued queuedNotice
+	if err := json.Unmarshal(document.Value, &queued); err != nil {
 		return err
 	}
+	current, notice := s.Member.GetTopology(), queued.Notice
+	scope := string(current.Documents[witness.ScopeKey])
 	name, isLate := strings.CutPrefix(strings.TrimPrefix(document.Key, reform.UnwrittenNoticePrefix), lateNoticePrefix)
 	series, location, _ := strings.Cut(name, "/")
 	notice.ClusterID, notice.StoredIn = series, location
 	update := system.Update{Conditions: []system.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}}
-	writeErr := s.writeNotice(ctx, location, notice)
+	if isLate && queued.Scope != scope {
+		return coordinator.Update(update)
+	}
+	writeErr := s.writeNotice(ctx, current, location, notice)
 	if errors.Is(writeErr, witness.ErrClaimedByOther) {
-		writeErr = s.writeNotice(ctx, location, notice) // The first observation may have seen this cluster's own last claim.
+		writeErr = s.writeNotice(ctx, current, location, notice) // The first observation may have seen this cluster's own last claim.
 	}
 	switch {
 	case writeErr == nil:
@@ -105,7 +118,8 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 		if err != nil || series == newest.ClusterID && location == newest.Repository || len(coordinator.ListOutdatedVoters(ctx)) > 0 {
 			return writeErr
 		}
-		update.Puts = []system.Put{{Key: lateNoticePrefix + name, Value: document.Value}}
+		value, _ := json.Marshal(queuedNotice{queued.Notice, scope}) // It has only strings and an integer.
+		update.Puts = []system.Put{{Key: lateNoticePrefix + name, Value: value}}
 	case !errors.Is(writeErr, witness.ErrClaimedByOther): // A clone gives up the repository of its running original.
 		return writeErr
 	}
@@ -113,8 +127,7 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 }
 
 // writeNotice omits a notice for a series that the cluster has left to another one.
-func (s *Service) writeNotice(ctx context.Context, location string, notice witness.Notice) error {
-	current := s.Member.GetTopology()
+func (s *Service) writeNotice(ctx context.Context, current *topology.Topology, location string, notice witness.Notice) error {
 	header, err := s.Snapshots.GetCatalogHeader(ctx)
 	isLeft := notice.ClusterID != header.Series && repository.IsSameLocation(location, header.Repository)
 	isLeftoverOfFork := location == "" || !strings.HasPrefix(notice.ClusterID, current.ClusterID)

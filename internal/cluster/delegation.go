@@ -32,6 +32,9 @@ func (m *Member) CheckCaller(caller transport.Caller) (base.NodeID, error) {
 // RecordDivergence calls [identity.Guard.RecordDivergence].
 func (m *Member) RecordDivergence(cause error) error { return m.guard.RecordDivergence(cause) }
 
+// ListReplacedTails calls [identity.Guard.ListReplacedTails].
+func (m *Member) ListReplacedTails() []base.GroupID { return m.guard.ListReplacedTails() }
+
 // SetCopyHandler calls [identity.Guard.SetCopyHandler].
 func (m *Member) SetCopyHandler(handleCopy func(isFinal bool) error) {
 	m.guard.SetCopyHandler(handleCopy)

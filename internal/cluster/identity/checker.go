@@ -49,6 +49,7 @@ type checker struct {
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
 	laterNodes      laterNodeTable
 	laterWitnesses  laterWitnessTable
+	replacedTails   replacedTailSet
 	// diskTopology is the topology at the opening of the log.
 	diskTopology *topology.Topology
 	// recordedNodes are those that the authors of the records have seen.
@@ -357,6 +358,11 @@ func (c *checker) askWitness(ctx context.Context, cached *topology.Topology, id 
 	response = c.start.resolveLegacyOrigin(response, func(request legacyOriginRequest) (uint8, error) {
 		return legacyOriginMethod.Call(ctx, c.Transport, id, request)
 	})
+	if response.FirstTermAfterLoss != 0 {
+		if err := c.compareTails(ctx, id, response.FirstTermAfterLoss); err != nil {
+			return checkResponse{}, err
+		}
+	}
 	if callErr == nil || cached.GetNode(id) == nil {
 		return response, callErr
 	}

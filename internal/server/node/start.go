@@ -40,6 +40,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.createRepositoryDirectory()
 	n.startSnapshots()
 	recoveries := n.startRestores()
+	if err := recoveries.SaveReplacedTails(ctx); err != nil {
+		return err
+	}
 	recoveries.RegisterStartCheck()
 	n.startHost()
 	n.Go(recoveries.ResolveCopyMarker)

@@ -17,6 +17,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -43,6 +44,8 @@ type HandOverRequest struct {
 	// RemovalVersion is the version of a topology that lists the removal.
 	RemovalVersion uint64
 	Replicas       map[base.GroupID]base.ReplicaID
+	// LastCommitted has an entry for each of Replicas, which the leader of its group must have.
+	LastCommitted []rollback.EntryID
 }
 
 // HandOverResponse is the result of HandOverMethod.

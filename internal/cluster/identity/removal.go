@@ -116,8 +116,8 @@ func (g *Guard) CheckRefusal(callErr error) error {
 
 // markAsRemoved returns ErrRemoved for a removal in topology version. It lists the replicas for ConfirmHandOver, unless one must stay.
 func (g *Guard) markAsRemoved(version uint64) error {
-	isAmongCopies := g.isCopy || g.hasAbandonedHistory() || hasAcceptance(g.Config.Directory)
-	request := HandOverRequest{RemovalVersion: version, Replicas: map[base.GroupID]base.ReplicaID{}}
+	isAmongCopies := g.isCopy || g.hasAbandonedHistory() || hasAcceptance(g.Config.Directory) || system.SpansStartFromCopies(g.GetTopology().Version, version)
+	request := HandOverRequest{RemovalVersion: version, Replicas: map[base.GroupID]base.ReplicaID{}, LastCommitted: g.Host.ListLastCommitted()}
 	for _, replica := range g.Host.ListReplicas() {
 		// Such a replica may have writes that the leader of its group lacks, unless this process saw the move.
 		hasMissedMove := len(replica.Voters) > 0 && (replica.IsCatchingUp || !g.IsRegistered.Load()) && (isAmongCopies || len(replica.Voters) == 1)

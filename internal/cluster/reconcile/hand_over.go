@@ -13,10 +13,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
 // leaderCheckConcurrency bounds the concurrent calls of listGroupsWithLeader.
 const leaderCheckConcurrency = 16
+
+var errNoLeader = errors.New("no leader has confirmed an intact replica")
 
 // handleHandOverCheck gets, for a removed node, the confirmations that waitForLeader gets for a member.
 func (r *Reconciler) handleHandOverCheck(ctx context.Context, from base.NodeID, request identity.HandOverRequest) (identity.HandOverResponse, error) {
@@ -34,9 +37,9 @@ func (r *Reconciler) handleHandOverCheck(ctx context.Context, from base.NodeID, 
 	defer r.handOverMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, identity.HandOverCheckTimeout)
 	defer cancel()
-	confirmed := r.listGroupsWithLeader(ctx, current, slices.Collect(maps.Keys(request.Replicas)))
+	confirmed, isDiverged := r.listGroupsWithLeader(ctx, current, slices.Collect(maps.Keys(request.Replicas)), request.LastCommitted)
 	// A recovery during the calls may have created one of the leaders.
-	return identity.HandOverResponse{ConfirmedGroups: confirmed, IsReplaced: isHandOverReplaced(r.GetTopology(), from, request)}, nil
+	return identity.HandOverResponse{ConfirmedGroups: confirmed, IsReplaced: isDiverged || isHandOverReplaced(r.GetTopology(), from, request)}, nil
 }
 
 // isHandOverReplaced reports whether current does not continue the history in which node has handed its replicas over.
@@ -49,28 +52,48 @@ func isHandOverReplaced(current *topology.Topology, node base.NodeID, request id
 	return !slices.Contains(current.RemovedNodes, node)
 }
 
-// listGroupsWithLeader returns those of groups whose leader confirms an intact replica.
-func (r *Reconciler) listGroupsWithLeader(ctx context.Context, current *topology.Topology, groups []base.GroupID) (confirmed []base.GroupID) {
+// listGroupsWithLeader returns those of groups whose leader confirms an intact replica, and has the group's element of
+// committed, if there is one. isDiverged is set if a leader has replaced such an entry.
+func (r *Reconciler) listGroupsWithLeader(ctx context.Context, current *topology.Topology, groups []base.GroupID, committed []multiraft.EntryID) (confirmed []base.GroupID, isDiverged bool) {
 	var checks errgroup.Group
 	checks.SetLimit(leaderCheckConcurrency)
-	hasLeader := make([]bool, len(groups))
+	errs := make([]error, len(groups))
 	for index, group := range groups {
-		if !current.HasGroup(group) {
-			continue
-		}
 		checks.Go(func() error {
-			if slices.Contains(listPossibleLeaders(current, group.Shard()), r.GetID()) && ctx.Err() == nil {
-				hasLeader[index], _ = r.handleMajorityCheck(ctx, majorityRequest{group, anyMajority})
-			}
-			hasLeader[index] = hasLeader[index] || r.confirmMajority(ctx, current, group.Shard(), anyMajority)
+			errs[index] = r.checkLeader(ctx, current, group, committed)
 			return nil
 		})
 	}
 	_ = checks.Wait() // No check returns an error.
 	for index, group := range groups {
-		if hasLeader[index] {
+		if errs[index] == nil {
 			confirmed = append(confirmed, group)
 		}
 	}
-	return confirmed
+	return confirmed, errors.Is(errors.Join(errs...), multiraft.ErrDiverged)
+}
+
+// checkLeader returns nil if a leader of group confirms an intact replica. If committed has an entry of group, it
+// returns the result of multiraft.Host.CheckLeaderHistory instead.
+func (r *Reconciler) checkLeader(ctx context.Context, current *topology.Topology, group base.GroupID, committed []multiraft.EntryID) error {
+	if !current.HasGroup(group) {
+		return errNoLeader
+	}
+	leader, isLeader := r.GetID(), false
+	if slices.Contains(listPossibleLeaders(current, group.Shard()), leader) && ctx.Err() == nil {
+		isLeader, _ = r.handleMajorityCheck(ctx, majorityRequest{group, anyMajority})
+	}
+	if !isLeader {
+		leader = r.findConfirmingLeader(ctx, current, group.Shard(), anyMajority)
+	}
+	index := slices.IndexFunc(committed, func(entry multiraft.EntryID) bool { return entry.Group == group })
+	switch {
+	case leader == 0:
+		return errNoLeader
+	case index < 0:
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, system.CallTimeout)
+	defer cancel()
+	return r.Host.CheckLeaderHistory(ctx, leader, committed[index])
 }

@@ -16,7 +16,7 @@ import (
 func (r *Reconciler) eraseAfterConfirmation(state datadir.QuarantinedState) {
 	startTime, hasWarned := time.Now(), false
 	for pending := listGroupIDs(r.GetTopology()); ; {
-		confirmed := r.listGroupsWithLeader(r.Context, r.GetTopology(), pending)
+		confirmed, _ := r.listGroupsWithLeader(r.Context, r.GetTopology(), pending, nil)
 		pending = slices.DeleteFunc(pending, func(group base.GroupID) bool { return slices.Contains(confirmed, group) })
 		// A recovery during the calls may have created one of the leaders.
 		if mayHaveLastCopy(r.GetTopology(), state) {

@@ -35,4 +35,9 @@ func TestQuarantinedStateOfARecoveredShardMayBeTheLastCopy(t *testing.T) {
 			t.Errorf("mayHaveLastCopy = %t after a recovery of shard %d, expected %t", actual, id, expected)
 		}
 	}
+	rolledBack := cached.Edit()
+	rolledBack.SkipVersions(system.ComputeVersionAfterCopy(cached.Topology))
+	if !mayHaveLastCopy(rolledBack.Topology, state) {
+		t.Error("mayHaveLastCopy = false after a start from copies, expected true")
+	}
 }

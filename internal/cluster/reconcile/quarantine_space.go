@@ -124,15 +124,23 @@ func listPossibleLeaders(current *topology.Topology, id base.ShardID) []base.Nod
 	return nodes
 }
 
-// confirmMajority calls majorityMethod on the nodes of the shard id, until one confirms.
+// confirmMajority reports whether findConfirmingLeader finds one.
 func (r *Reconciler) confirmMajority(ctx context.Context, current *topology.Topology, id base.ShardID, excluded base.NodeID) bool {
-	return slices.ContainsFunc(listPossibleLeaders(current, id), func(node base.NodeID) bool {
-		ctx, cancel := context.WithTimeout(ctx, quarantineSpaceInterval)
-		defer cancel()
+	return r.findConfirmingLeader(ctx, current, id, excluded) != 0
+}
+
+// findConfirmingLeader calls majorityMethod on the nodes of the shard id, and returns the first that confirms, or 0.
+func (r *Reconciler) findConfirmingLeader(ctx context.Context, current *topology.Topology, id base.ShardID, excluded base.NodeID) base.NodeID {
+	for _, node := range listPossibleLeaders(current, id) {
 		if node == excluded || excluded == anyMajority && node == r.GetID() {
-			return false
+			continue
 		}
+		ctx, cancel := context.WithTimeout(ctx, quarantineSpaceInterval)
 		hasMajority, err := majorityMethod.Call(ctx, r.Transport, node, majorityRequest{current.GetGroupID(id), excluded})
-		return err == nil && hasMajority
-	})
+		cancel()
+		if err == nil && hasMajority {
+			return node
+		}
+	}
+	return 0
 }

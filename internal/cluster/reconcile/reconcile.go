@@ -172,7 +172,7 @@ func (r *Reconciler) saveLastCopy(current *topology.Topology, group base.GroupID
 	if exists && group == base.SystemGroup {
 		return r.saveSystemState(current, status)
 	}
-	if !exists || !system.MustSaveReplica(current, status, r.hasFence(group)) {
+	if !exists || !system.MustSaveReplica(current, status, r.hasFence(group)) && !r.unlisted.isDiverged(unlistedReplica{group, status.Replica}) {
 		return nil
 	}
 	return r.dumpReplica(r.Context, group, status.Replica)
@@ -300,7 +300,7 @@ func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState)
 	id := cached.FindToken(state.Identity.Token).ID
 	// A cluster that was rolled back to before the node joined has not assigned its id, or has given it to another node.
 	wasForgotten := id > current.LastNodeID || current.GetNode(id) != nil && current.GetNode(id).Token != state.Identity.Token
-	return wasForgotten || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
+	return wasForgotten || system.SpansStartFromCopies(cached.Version, current.Version) || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
 		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm || hasLaterRecovery(current, cached, id)
 }
 

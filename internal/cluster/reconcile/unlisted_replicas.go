@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +14,8 @@ import (
 )
 
 // The topology drops a replica once others have its state, but their disks can have been rolled back since. So an unlisted
-// replica is suspended, and erased only once its group has a leader. Until then `shard recover` can continue from it.
+// replica is suspended, and erased only once its group has a leader that has its committed entries, or after a dump.
+// Until then `shard recover` can continue from it.
 
 const (
 	maxLeaderCheckDelay = time.Second
@@ -32,6 +34,8 @@ type unlistedReplicas struct {
 	// isRedundant has an entry for each suspended replica, which is true once its group has continued without it.
 	isRedundant map[unlistedReplica]bool
 	changes     syncutil.Notifier
+	// diverged has the replicas with committed entries that their leaders lack.
+	diverged []unlistedReplica
 }
 
 // replaceAll forgets the replicas that are not in replicas. It returns the new ones, and the groups of those that must stay.
@@ -64,6 +68,18 @@ func (u *unlistedReplicas) markAsRedundant(replica unlistedReplica) {
 	u.changes.Notify()
 }
 
+func (u *unlistedReplicas) markAsDiverged(replica unlistedReplica) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.diverged = append(u.diverged, replica)
+}
+
+func (u *unlistedReplicas) isDiverged(replica unlistedReplica) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return slices.Contains(u.diverged, replica)
+}
+
 // SuspendUnlistedReplicas keeps the local replicas that current has dropped from forming a second majority of their groups.
 // Call it before the host starts.
 func (r *Reconciler) SuspendUnlistedReplicas(current *topology.Topology) {
@@ -93,7 +109,7 @@ func (r *Reconciler) deferErasures(changes []ReplicaChange, suspended []unlisted
 func (r *Reconciler) waitForLeader(replica unlistedReplica) {
 	startTime, hasWarned := time.Now(), false
 	for delay := system.MinRetryDelay; r.unlisted.isKept(replica); delay = min(2*delay, maxLeaderCheckDelay) {
-		if current := r.GetTopology(); current.HasGroup(replica.group) && r.confirmMajority(r.Context, current, replica.group.Shard(), anyMajority) {
+		if r.prepareErasure(replica) {
 			r.unlisted.markAsRedundant(replica)
 			return
 		}
@@ -105,4 +121,25 @@ func (r *Reconciler) waitForLeader(replica unlistedReplica) {
 			return
 		}
 	}
+}
+
+// prepareErasure reports whether the group of replica has a leader. If that lacks writes of replica, it stops the node, or has saveLastCopy dump them.
+func (r *Reconciler) prepareErasure(replica unlistedReplica) bool {
+	log, _ := r.Host.DescribeLog(replica.group)
+	var committed []multiraft.EntryID
+	if replica.group != base.SystemGroup {
+		committed = r.Host.ListLastCommitted()
+	}
+	err := r.checkLeader(r.Context, r.GetTopology(), replica.group, committed)
+	switch {
+	case !errors.Is(err, multiraft.ErrDiverged):
+		return err == nil
+	case !log.LastContactTime.IsZero() && !r.HasCopiedDisk.Load():
+		// The replica has served in this process, so the cluster was rolled back without this node.
+		r.Fail(err)
+		return false
+	}
+	// This disk may be a later copy among those of a running cluster, which must not stop its node.
+	r.unlisted.markAsDiverged(replica)
+	return true
 }

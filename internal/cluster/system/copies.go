@@ -36,3 +36,8 @@ func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *to
 	}
 	return editor.Topology
 }
+
+// SpansStartFromCopies reports whether supersedeLaterCopies may have run between the topologies of earlierVersion and laterVersion.
+func SpansStartFromCopies(earlierVersion, laterVersion uint64) bool {
+	return laterVersion >= earlierVersion+copyVersionGap
+}

@@ -1,0 +1,40 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+var errEntryNotApplied = errors.New("the leader has not applied the entry yet")
+
+// CheckLeaderHistory returns ErrDiverged if leader, which has been serving since the commit of entry, lacks it. Any
+// other error means that the call must be repeated. A leader that has forgotten the term of entry, or runs release 0.3.0, passes.
+func (h *Host) CheckLeaderHistory(ctx context.Context, leader base.NodeID, entry EntryID) error {
+	if leader == h.config.Node {
+		return compareWithTermEnds(entry, h.ListTermEnds(entry.Group))
+	}
+	ends, err := termEndsMethod.Call(ctx, h.config.Transport, leader, entry.Group)
+	if errors.Is(err, transport.ErrNoHandler) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return compareWithTermEnds(entry, ends)
+}
+
+// compareWithTermEnds is CheckLeaderHistory for a leader whose result of ListTermEnds is ends.
+func compareWithTermEnds(entry EntryID, ends []base.TermEnd) error {
+	switch {
+	case entry.Term == 0 || containsEntry(ends, entry.Index, entry.Term):
+		return nil
+	case len(ends) == 0 || ends[len(ends)-1].Term == entry.Term:
+		return errEntryNotApplied
+	case entry.Term < ends[0].Term && entry.Index < ends[0].Index:
+		return nil
+	}
+	return fmt.Errorf("%s has term %d at index %d here, and its leader lacks that entry: %w", entry.Group, entry.Term, entry.Index, ErrDiverged)
+}

@@ -1,0 +1,25 @@
+# 2661: A leader of a rolled-back history confirmed the erasure of lost writes
+
+**Found by** an independent model that tested the core. Release 0.3.0 does the same.
+
+**Symptom.** A node received a shard after the other nodes' disks were copied, and was frozen while those copies were accepted. When it resumed, it erased the shard with all of its later writes.
+A node that the accepted cluster had removed meanwhile erased them too, which was found by reading and reproduced on real processes.
+
+**Cause.** The rolled-back group does not list the replica, so no Raft message compared their logs. The confirmations of [bug 2450](2450-copies-around-moves-erase-replicas.md)
+and [bug 2511](2511-removed-nodes-erase-the-last-replicas-on-volume-snapshots.md) accepted any leader.
+
+**Fix.** The leader's term ends must contain the replica's last committed entry (`multiraft/leader_history.go`). If they contradict it:
+
+- A node whose replica has served in this process exits as diverged, unless it runs on a copied disk.
+- Any other member may be a later copy of a running cluster, which must not exit. It dumps the replica to `damaged/` before it erases it.
+- A removed node keeps its data. It sends its entries with `cluster.check_hand_over`, which no release has yet.
+
+Quarantined state has no readable entry to compare, and a removed node may not have logged its last commit. Both now stay if the topology version shows a start from copies since their own.
+
+**Tests.** membership `TestResumedPeerKeepsTheLostWritesOfAShardThatItReceivedLater`, `TestCopiedPeerSavesTheLostWritesOfAShardThatItReceivedLater` and
+`TestPeerThatIsRemovedAfterARollbackKeepsItsLostWrites`; multiraft `TestComparisonWithTheTermEndsOfALeader`; reconcile `TestQuarantinedStateOfARecoveredShardMayBeTheLastCopy`.
+
+**Cost.** One more call for each move. A start from copies that span moves can leave dumps. State that was quarantined before or during a start from copies stays until the operator deletes it.
+
+**Not covered.** A leader of release 0.3.0 lists no term ends. A leader also passes if it has forgotten the term at the entry's index, which takes a compaction,
+and either 64 later terms or a restart before cluster version 5. Saving the replica in those cases would leave a dump after ordinary moves.

@@ -90,6 +90,9 @@ const (
 	// FeatureLoggedTermEnds is the record of the Raft log that has the last index of each compacted term.
 	FeatureLoggedTermEnds Feature = 5
 
+	// FeatureRolledBackLogs is what an inventory says about the replicas of a disk that was accepted or forked.
+	FeatureRolledBackLogs Feature = 5
+
 	// FeatureCallerChecks is the refusal, in every handshake, of a caller that belongs to a copy of the cluster.
 	FeatureCallerChecks Feature = 5
 

@@ -70,6 +70,7 @@ func newMember(node *system.Node) *Member {
 	m.gossiper.VisitRing = membership.NewInviter(m.gossiper).SendDueInvitations
 	m.reconciler = &reconcile.Reconciler{Node: node, CheckMembership: m.guard.CheckMembership}
 	m.reformer = &reform.Service{Node: node, Prober: m.prober, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.reconciler.ListLogs}
+	m.reformer.HasAbandonedHistory = m.guard.HasAbandonedHistory
 	return m
 }
 

@@ -3,7 +3,6 @@ package membership
 import (
 	"testing"
 	"time"
-
 )
 
 // The majority of the shard has moved to two nodes that the copies list. They return while the accepted nodes are down.

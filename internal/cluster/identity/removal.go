@@ -52,8 +52,8 @@ func isAbandonedRemoval(current *topology.Topology, version uint64) bool {
 	return version != 0 && version < current.Version
 }
 
-// hasAbandonedHistory reports whether an operator has given up a later state of this disk.
-func (g *Guard) hasAbandonedHistory() bool {
+// HasAbandonedHistory reports whether an operator has given up a later state of this disk.
+func (g *Guard) HasAbandonedHistory() bool {
 	claims := g.checker.claims.stored.Load()
 	return claims != nil && (claims.AbandonedSequence != 0 || claims.CopiedSequence != 0)
 }
@@ -63,7 +63,7 @@ func (g *Guard) hasAbandonedHistory() bool {
 func (g *Guard) isRemovalIgnored(version uint64) bool {
 	current := g.GetTopology()
 	if version == 0 {
-		return current.ClusterVersion.Supports(base.FeatureCallerChecks) || g.hasAbandonedHistory()
+		return current.ClusterVersion.Supports(base.FeatureCallerChecks) || g.HasAbandonedHistory()
 	}
 	return isAbandonedRemoval(current, version)
 }
@@ -116,7 +116,7 @@ func (g *Guard) CheckRefusal(callErr error) error {
 
 // markAsRemoved returns ErrRemoved for a removal in topology version. It lists the replicas for ConfirmHandOver, unless one must stay.
 func (g *Guard) markAsRemoved(version uint64) error {
-	isAmongCopies := g.isCopy || g.hasAbandonedHistory() || hasAcceptance(g.Config.Directory) || system.SpansStartFromCopies(g.GetTopology().Version, version)
+	isAmongCopies := g.isCopy || g.HasAbandonedHistory() || hasAcceptance(g.Config.Directory) || system.SpansStartFromCopies(g.GetTopology().Version, version)
 	request := HandOverRequest{RemovalVersion: version, Replicas: map[base.GroupID]base.ReplicaID{}, LastCommitted: g.Host.ListLastCommitted()}
 	for _, replica := range g.Host.ListReplicas() {
 		// Such a replica may have writes that the leader of its group lacks, unless this process saw the move.

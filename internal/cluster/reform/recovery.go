@@ -40,6 +40,8 @@ type Service struct {
 	CheckInviter func(ctx context.Context, current *topology.Topology) error
 	// ListLocalLogs describes the replicas of this node.
 	ListLocalLogs func(current *topology.Topology) ([]ReplicaLog, error)
+	// HasAbandonedHistory reports whether an operator has given up a later state of this node's disk.
+	HasAbandonedHistory func() bool
 }
 
 // Listen serves this package's calls.
@@ -130,6 +132,11 @@ func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVe
 		}
 	}
 	logs, err := s.ListLocalLogs(current)
+	if current.ClusterVersion.Supports(base.FeatureRolledBackLogs) && s.HasAbandonedHistory() {
+		for index := range logs {
+			logs[index].MayBeRolledBack = logs[index].LastContactTime.IsZero()
+		}
+	}
 	return inventory{Delta: current.EncodeDelta(knownVersion), Logs: logs}, err
 }
 

@@ -40,12 +40,15 @@ type ReplicaLog struct {
 	VoterSets [2][]base.ReplicaID
 	// IsHaltedLeader is set if the replica leads, but its damage keeps it from serving.
 	IsHaltedLeader bool
+	// MayBeRolledBack is set if the disk was once accepted or forked, and the replica has not been current since the process
+	// started. It may then lack entries that it has acknowledged. It needs base.FeatureRolledBackLogs.
+	MayBeRolledBack bool `json:",omitempty"`
 }
 
 // NewReplicaLog describes a replica that exists.
 func NewReplicaLog(status multiraft.ReplicaStatus, description multiraft.LogDescription) ReplicaLog {
 	isHaltedLeader := description.IsDamaged && status.Leader == status.Replica.Node() && !status.IsServing
-	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0, status.VoterSets, isHaltedLeader}
+	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0, status.VoterSets, isHaltedLeader, false}
 }
 
 // Backup is the newest snapshot or recovery point of the current generation.
@@ -341,7 +344,8 @@ func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors
 	}
 	// Half of the voters include one of every majority, unless the topology has missed a move.
 	hasListedVoters := slices.Equal(slices.Sorted(slices.Values(best.Voters)), slices.Sorted(slices.Values(shard.Replicas)))
-	recovery.IsComplete = hasListedVoters && !shard.IsMoving && 2*countSurvivingVoters(shard, survivors, shard.Replicas) >= len(shard.Replicas)
+	reliableLogs := slices.DeleteFunc(slices.Clone(survivors), func(log ReplicaLog) bool { return log.MayBeRolledBack })
+	recovery.IsComplete = hasListedVoters && !shard.IsMoving && 2*countSurvivingVoters(shard, reliableLogs, shard.Replicas) >= len(shard.Replicas)
 	return recovery
 }
 

@@ -137,7 +137,7 @@ func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Re
 		for index, source := range sources {
 			if pin, err := s.Engine.Pin(groups[index : index+1]); err == nil {
 				pin.Close()
-			} else if errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) {
+			} else if isUnreadable(err) {
 				return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
 			}
 		}
@@ -148,14 +148,15 @@ func (s engineStorage) exportLiveReplicas(ctx context.Context, request export.Re
 		if source.IsLeader {
 			continue
 		}
-		err := request.Pin.GetReader(groups[index]).Scan(nil, nil, func(_, _ []byte) bool {
-			request.OnProgress(0)
-			return ctx.Err() == nil
-		})
-		if errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) {
+		if err := findDamage(ctx, request, groups[index]); err != nil {
 			return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
 		}
 	}
+	defer func() {
+		if isUnreadable(err) {
+			err = errors.Join(err, s.haltDamagedSoleReplicas(ctx, request, sources))
+		}
+	}()
 	stallTimer.Reset(stallTimeout) // The search reports no progress.
 	if request.IsAborted, err = s.selectAbortedIntents(ctx, request, sources); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ could serve half a transaction. That window would have grown with the redo's, so
 
 **Cost.** The caller pings each node whose answer takes over 1 s, at most twice a second. A restore while a late redo waits for a lost shard counts every shard of its salvage copy as stale.
 
-**Still open.** A redo that fails for 30 s for another reason, such as a second dead link behind the relay, is given up as before.
+**Still open.** A redo that fails for 30 s for another reason, such as a second dead link behind the relay, is given up as before. `TestKnownIssueLateRedoIsAbandonedAfterThirtySecondsOfFailures` shows it.
 
 **Tests.** membership `TestLateRedoSurvivesALinkThatDiesDuringACall`, `TestLateRedoOutlastsAnOutageOfAShard`, `TestOperatorEndsALateRedoOnlyAfterItsTimeout`,
 `TestRecoveryKeepsTheShardsOfALateRedoClosedUntilItsRound`.

@@ -23,4 +23,4 @@ The other limits are fixed timeouts of several requests each, and 0.3.0 has them
 
 No attempt was made to turn those into timeouts of progress. The first is shared by all snapshots, and each would refuse clients for minutes.
 
-**Tests.** restore `TestSalvageCopyCompletesAlthoughEachUploadIsSlow`, and the expected failures `TestKnownIssueSlowRepositoryFailsASafetySnapshot` and `TestKnownIssueSlowRepositoryFailsTheFenceOfLostShards`.
+**Tests.** restore `TestSalvageCopyCompletesAlthoughEachUploadIsSlow`, and the expected failures `TestKnownIssueUploadOfFifteenSecondsFailsASalvageCopy`, `TestKnownIssueSlowRepositoryFailsASafetySnapshot` and `TestKnownIssueSlowRepositoryFailsTheFenceOfLostShards`.

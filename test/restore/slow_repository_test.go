@@ -62,3 +62,8 @@ func TestKnownIssueSlowRepositoryFailsTheFenceOfLostShards(t *testing.T) {
 	err := restoreWithSlowRequests(t, 3, "witness.*fence", 6*time.Second)
 	testkit.ExpectFailure(t, err, "keeps its previous contents: .*record the fence in the repository.*deadline exceeded")
 }
+
+func TestKnownIssueUploadOfFifteenSecondsFailsASalvageCopy(t *testing.T) {
+	err := restoreWithSlowRequests(t, 3, "^PUT .*/salvage/.*/data/.*/n[0-9]", 16*time.Second)
+	testkit.ExpectFailure(t, err, "keeps its previous contents: the salvage copy failed.*the export made no progress for 15s")
+}

@@ -173,3 +173,14 @@ func (r *SalvageReader) Scan(overlay *Batch, lower, upper []byte, visit func(key
 	}
 	return err
 }
+
+// HasGap reports whether an unreadable block may have a record in [lower, upper).
+func (r *SalvageReader) HasGap(lower, upper []byte) (bool, error) {
+	stored := r.tables.NewSalvageIterator(r.space.encodeBounds(sectionRecords, lower, upper))
+	defer stored.Close()
+	for {
+		if hasKey, err := stored.Advance(); !hasKey {
+			return stored.HasGap, err
+		}
+	}
+}

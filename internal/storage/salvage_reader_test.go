@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // A block has at most salvageBlockKeyCount of the values of salvageValueBytes.
@@ -194,4 +195,45 @@ func TestLinkedTablesHaveTheKeysThatAReadErrorHasHidden(t *testing.T) {
 	reader := mustOpenLinkedTables(t, model.linkTables())
 	model.compareScan(reader, "linked tables")
 	requireNoError(t, reader.Damage)
+}
+
+func TestKnownIssueSalvageEndsAtADamagedBlockOfATableWithoutAnIndex(t *testing.T) {
+	t.Parallel()
+	model := salvageModel{t, mustOpenGroup(t, mustOpenEngine(t, t.TempDir(), Options{}), 1), map[string]string{}}
+	model.writeKeys(600, 1)
+	requireNoError(t, model.group.engine.Flush())
+	directory := model.linkTables()
+	requireNoError(t, model.group.engine.Close())
+	for _, path := range listFiles(directory, "*.sst") {
+		info, err := os.Stat(path)
+		requireNoError(t, err)
+		flipBit(t, path, int(info.Size()/2))
+		flipBit(t, path, int(info.Size()-1))
+	}
+	var violation error
+	if lostCount, _ := model.compareScan(mustOpenLinkedTables(t, directory), "footer and data block"); lostCount > 300+salvageBlockKeyCount {
+		t.Fatalf("%d of 600 keys are lost, expected none before the damaged block", lostCount)
+	} else if lostCount > salvageBlockKeyCount {
+		violation = fmt.Errorf("%d keys are lost from the damaged block on", lostCount)
+	}
+	testkit.ExpectFailure(t, violation, "from the damaged block on")
+}
+
+func TestOnlyADamagedDataBlockIsAGap(t *testing.T) {
+	t.Parallel()
+	model := salvageModel{t, mustOpenGroup(t, mustOpenEngine(t, t.TempDir(), Options{}), 1), map[string]string{}}
+	model.writeKeys(600, 1)
+	requireNoError(t, model.group.engine.Flush())
+	directory := model.linkTables()
+	requireNoError(t, model.group.engine.Close())
+	path := listFiles(directory, "*.sst")[0]
+	info, err := os.Stat(path)
+	requireNoError(t, err)
+	for offset, expected := range map[int64]bool{info.Size() / 8: true, info.Size() * 3 / 4: false, info.Size() - 1: false} {
+		flipBit(t, path, int(offset))
+		if hasGap, err := mustOpenLinkedTables(t, directory).HasGap(formatKey(0), formatKey(200)); hasGap != expected || err != nil {
+			t.Errorf("HasGap = %t, %v after damage at offset %d of %d, expected %t", hasGap, err, offset, info.Size(), expected)
+		}
+		flipBit(t, path, int(offset))
+	}
 }

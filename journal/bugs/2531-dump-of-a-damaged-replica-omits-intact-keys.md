@@ -19,8 +19,9 @@ After any damage, the replica's tables are linked beside the dump before the era
 
 **Cost.** The erasure of a damaged replica frees no space until the operator deletes the linked tables. With a bad footer, the file is read twice.
 
-**Limits.** A table with both a bad index and a bad data block is dumped only up to that data block. The entries of the log after an unreadable one are not replayed. If a damaged block holds
-the vote of a pending transaction, its writes are missing, and its keys are not marked.
+**Limits.** A table with both a bad index and a bad data block is dumped only up to that data block. Its file stays, and the older values in that range are marked.
+`TestKnownIssueSalvageEndsAtADamagedBlockOfATableWithoutAnIndex` shows it. No fix was attempted: a block has no start marker, so the next one takes a search over both of its ends with a 32-bit checksum.
+Bugs [2690](2690-dump-drops-the-log-after-an-unreadable-entry.md) and [2691](2691-dump-does-not-mark-the-keys-of-a-lost-vote.md) cover a damaged log and a damaged vote.
 
 **Tests.** On real processes, `TestDumpHasTheIntactKeysBehindASparseDamagedBlock` and `TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks`. In storage, `TestSalvageLosesOnlyTheKeysOfDamagedDataBlocks`, which flips bits throughout
 real tables, the other tests of its file, and `TestKeptGenerationHasAGroupWhoseStoredDescriptorIsUnreadable`. They replace two tests on models of the removed scan.

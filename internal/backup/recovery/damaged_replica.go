@@ -35,20 +35,23 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 	if err := s.dumps.obtainSpace(dumpID{group, replica}, s.Engine); err != nil {
 		return err
 	}
-	return s.Host.HaltReplica(group, func(task *multiraft.ApplyTask) error { return s.dumpHaltedReplica(ctx, task, replica) })
+	return s.Host.HaltReplica(group, func(task *multiraft.HaltedLog) error { return s.dumpHaltedReplica(ctx, task, replica) })
 }
 
 // dumpHaltedReplica saves the keys of the replica of task. If it meets damage, it also links the replica's tables, because a
 // read that has failed may succeed later.
-func (s *Service) dumpHaltedReplica(ctx context.Context, task *multiraft.ApplyTask, replica base.ReplicaID) error {
+func (s *Service) dumpHaltedReplica(ctx context.Context, task *multiraft.HaltedLog, replica base.ReplicaID) error {
 	group := task.Group
 	stored, err := s.Engine.OpenGroup(group)
 	if err != nil {
 		return err
 	}
 	return stored.Salvage(func(reader *storage.SalvageReader) error {
-		state := &damagedState{Batch: stored.NewBatch(), reader: reader, isUncertain: stored.IsDescriptorLost(), writtenKeys: map[string]bool{}, uncertainKeys: map[string]bool{}}
-		if err := s.replayLog(task, state); err != nil {
+		state := &damagedState{
+			Batch: stored.NewBatch(), reader: reader, hasLogGap: task.HasGap, isUncertain: task.HasGap || stored.IsDescriptorLost(),
+			writtenKeys: map[string]bool{}, uncertainKeys: map[string]bool{},
+		}
+		if err := s.replayLog(&task.ApplyTask, state); err != nil {
 			return err
 		}
 		start, _ := base.GetSlotRange(group.Shard(), s.getShardCount())

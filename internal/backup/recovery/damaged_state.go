@@ -22,6 +22,8 @@ import (
 type damagedState struct {
 	*storage.Batch
 	reader *storage.SalvageReader
+	// hasLogGap means that the replay lacks an entry.
+	hasLogGap bool
 	// isUncertain means that the replay may have diverged from the replica. The state machine carries that to all later commands.
 	isUncertain bool
 	// writtenKeys were set or deleted by the replay, and uncertainKeys were named, read or written by a command that may have diverged.
@@ -85,10 +87,15 @@ func (d *damagedState) Delete(key []byte) {
 // writeValues writes the readable keys, in no particular order, of the replica whose first slot is start. A key has two
 // lines if an uncertain write has changed its stored value.
 func (d *damagedState) writeValues(ctx context.Context, start base.Slot, output io.Writer) error {
-	lines := bufio.NewWriter(output)
-	err := d.reader.Scan(nil, nil, nil, func(key, data []byte, isUncertain bool) bool {
+	hasVoteGap, err := d.reader.HasGap(record.AppendKey(nil, start, record.KindIntent, nil), record.AppendKey(nil, start, record.KindVotePage+1, nil))
+	if err != nil {
+		return err
+	}
+	// A lost entry, vote or waiter may have had an acknowledged write of any key.
+	isEveryKeyUncertain, lines := d.hasLogGap || hasVoteGap, bufio.NewWriter(output)
+	err = d.reader.Scan(nil, nil, nil, func(key, data []byte, isUncertain bool) bool {
 		if !d.writtenKeys[string(key)] {
-			contents.WriteSalvagedValue(lines, key, data, isUncertain || d.uncertainKeys[string(key)])
+			contents.WriteSalvagedValue(lines, key, data, isEveryKeyUncertain || isUncertain || d.uncertainKeys[string(key)])
 		} else if written, _, _ := d.Batch.Get(key); d.uncertainKeys[string(key)] && !bytes.Equal(written, data) { // It reads only memory.
 			contents.WriteSalvagedValue(lines, key, data, true)
 		}
@@ -99,8 +106,9 @@ func (d *damagedState) writeValues(ctx context.Context, start base.Slot, output 
 	}
 	for _, key := range slices.Sorted(maps.Keys(d.writtenKeys)) {
 		if data, isFound, _ := d.Batch.Get([]byte(key)); isFound { // It reads only memory.
-			contents.WriteSalvagedValue(lines, []byte(key), data, d.uncertainKeys[key])
+			contents.WriteSalvagedValue(lines, []byte(key), data, isEveryKeyUncertain || d.uncertainKeys[key])
 		}
 	}
-	return errors.Join(ignoreDamage(contents.DumpPendingWrites(d, d.Get, start, lines)), lines.Flush())
+	err = contents.DumpSalvagedPendingWrites(d, d.Get, start, func() bool { return isEveryKeyUncertain || d.isUncertain }, lines)
+	return errors.Join(ignoreDamage(err), lines.Flush())
 }

@@ -2,28 +2,37 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// HaltReplica stops applying entries to the damaged replica of group. It passes readState the logged entries,
-// committed or not, that continue the replica's state, up to the first one that cannot be read. If the index of that state is
-// lost, it passes all logged entries. Until readState returns, no repair or removal changes that state,
+// HaltedLog has the intact logged entries, committed or not, after the state of a halted replica. If the index of that state is
+// lost, it has all logged entries.
+type HaltedLog struct {
+	ApplyTask
+	// HasGap means that an entry after the state is missing, because it is corrupt or was compacted.
+	HasGap bool
+}
+
+// HaltReplica stops applying entries to the damaged replica of group, and passes readState its log. It fails at a read error
+// in that log, which may be transient. Until readState returns, no repair or removal changes the replica's state,
 // so readState has the exclusive use of the group's storage.Batch.
-func (h *Host) HaltReplica(group base.GroupID, readState func(*ApplyTask) error) error {
+func (h *Host) HaltReplica(group base.GroupID, readState func(*HaltedLog) error) error {
 	defer h.replicas.lockLifecycle(group)()
-	task, err := h.loadHaltedEntries(group)
+	halted, err := h.loadHaltedEntries(group)
 	if err != nil {
 		return err
 	}
-	return readState(task)
+	return readState(halted)
 }
 
-func (h *Host) loadHaltedEntries(group base.GroupID) (*ApplyTask, error) {
-	hosted, task := h.replicas.get(group), &ApplyTask{Group: group}
+func (h *Host) loadHaltedEntries(group base.GroupID) (*HaltedLog, error) {
+	hosted, halted := h.replicas.get(group), &HaltedLog{ApplyTask: ApplyTask{Group: group}}
 	if hosted == nil {
 		return nil, storage.ErrNoGroup
 	}
@@ -32,23 +41,32 @@ func (h *Host) loadHaltedEntries(group base.GroupID) (*ApplyTask, error) {
 		return nil, err
 	}
 	appliedIndex := max(hosted.storage.GetApplied().Index, bootstrapIndex)
-	isIndexUnknown := hosted.storage.IsDescriptorLost()
+	isIndexKnown := !hosted.storage.IsDescriptorLost()
+	var firstIndex uint64
+	var locations []entryLocation
 	isRunning := h.run(func(core *Core) {
-		if isIndexUnknown {
-			appliedIndex = max(appliedIndex, core.replicas[group].log.compactedIndex)
-		}
-		if log := core.replicas[group].log; log.compactedIndex <= appliedIndex && appliedIndex < log.getLastIndex() {
-			locations, _ := log.sliceLocations(appliedIndex+1, log.getLastIndex(), math.MaxInt64)
-			task.locations, task.Applied.Index = slices.Clone(locations), log.getLastIndex()
+		log := core.replicas[group].log
+		if firstIndex = max(appliedIndex, log.compactedIndex) + 1; firstIndex <= log.getLastIndex() {
+			locations, _ = log.sliceLocations(firstIndex, log.getLastIndex(), math.MaxInt64)
+			locations, halted.HasGap = slices.Clone(locations), isIndexKnown && appliedIndex < log.compactedIndex
 		}
 	})
 	if !isRunning {
 		return nil, ErrStopped
 	}
-	if err := task.Load(h.log.ReadAt); err != nil {
-		h.config.Logger.Error("the log of a damaged replica is unreadable too", "group", group, "error", err)
+	for offset, location := range locations {
+		index := firstIndex + uint64(offset)
+		switch entry, err := location.read(h.log.ReadAt, index); {
+		case err == nil:
+			halted.addEntry(&entry, nil)
+		case !errors.Is(err, base.ErrCorrupt) || errors.Is(err, syscall.EIO):
+			return nil, fmt.Errorf("keeping %s, because entry %d of its log may be the last copy of a write: %w", group, index, err)
+		case !halted.HasGap:
+			halted.HasGap = true
+			h.config.Logger.Error("the log of a damaged replica is corrupt too", "group", group, "index", index, "error", err)
+		}
 	}
-	return task, h.lifetime.Err()
+	return halted, h.lifetime.Err()
 }
 
 // resumeReplica makes a halted replica of group apply its committed entries again, as a restart would. The replica stays

@@ -13,6 +13,11 @@ import (
 // first slot is startSlot. A replica cannot decide them alone, and they may have been acknowledged. Each
 // line has the key's state after the lines before it. getRecord reads a record of the replica.
 func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byte, bool, error), startSlot base.Slot, output io.Writer) error {
+	return DumpSalvagedPendingWrites(replica, getRecord, startSlot, func() bool { return false }, output)
+}
+
+// DumpSalvagedPendingWrites is DumpPendingWrites for a damaged replica. A line has is_uncertain if isUncertain returns true after its reads.
+func DumpSalvagedPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byte, bool, error), startSlot base.Slot, isUncertain func() bool, output io.Writer) error {
 	var state record.ShardState
 	if err := record.ScanVoteRecords(replica, startSlot, state.AddRecord); err != nil {
 		return err
@@ -35,6 +40,9 @@ func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byt
 				line = strconv.AppendInt(append(appendValue(line, sum), `,"increment":`...), effect.Credit+effect.Debit, 10)
 			default:
 				continue
+			}
+			if isUncertain() {
+				line = append(line, uncertainField...)
 			}
 			if _, err := output.Write(append(appendBytesField(append(line, ','), "pending_transaction", intent.ID), "}\n"...)); err != nil {
 				return err

@@ -6,6 +6,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+const uncertainField = `,"is_uncertain":true`
+
 // WriteSalvagedValue writes a line in the format of Dump if the record is a value. isUncertain adds the field is_uncertain, which
 // means that the replica may have had another value or none. lines.Flush returns the error of the write.
 func WriteSalvagedValue(lines *bufio.Writer, recordKey, data []byte, isUncertain bool) {
@@ -19,7 +21,7 @@ func WriteSalvagedValue(lines *bufio.Writer, recordKey, data []byte, isUncertain
 	}
 	line := appendValue(appendBytesField(append(lines.AvailableBuffer(), '{'), "key", key), value)
 	if isUncertain {
-		line = append(line, `,"is_uncertain":true`...)
+		line = append(line, uncertainField...)
 	}
 	_, _ = lines.Write(append(line, "}\n"...))
 }

@@ -249,7 +249,7 @@ func (c *salvageCursor) addGap(start, end []byte) {
 	if !c.hasGap && c.reader != nil {
 		c.loadFilter()
 	}
-	c.hasGap = true
+	c.hasGap, c.owner.HasGap = true, true
 	gaps := c.owner.gaps
 	if last := len(gaps) - 1; last >= 0 && gaps[last].cursor == c && bytes.Equal(gaps[last].End, start) {
 		gaps[last].End = end

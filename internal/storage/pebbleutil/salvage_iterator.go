@@ -23,6 +23,8 @@ type SalvageIterator struct {
 	IsUncertain bool
 	// Damage is the cause of a read that was skipped. EIO takes precedence, because it may be transient.
 	Damage error
+	// HasGap means that the iterator has skipped a key range. Damage in an index alone causes none.
+	HasGap bool
 
 	set     *TableSet
 	cursors salvageHeap

@@ -52,3 +52,12 @@ func TestDamagedReplacedReplicaIsSavedUntilTheSafetySnapshotIsVerified(t *testin
 		}
 	}
 }
+
+func TestSurvivorWhoseDamageHasEndedIsSavedBeforeALoadFromTheRepository(t *testing.T) {
+	current := placementtest.NewTopology(3).Edit().Topology
+	shard, survivor := current.GetShard(1), base.NewReplicaID(1, 1)
+	shard.RecoveredReplica, shard.RecoverySource = base.NewReplicaID(2, 1), "snapshot"
+	if !MustSaveReplica(current, multiraft.ReplicaStatus{Group: current.GetGroupID(1), Replica: survivor, Voters: []base.ReplicaID{survivor}}, false) {
+		t.Error("MustSaveReplica = false, expected true")
+	}
+}

@@ -28,8 +28,8 @@ type damagedState struct {
 	isUncertain bool
 	// writtenKeys were set or deleted by the replay, and uncertainKeys were named, read or written by a command that may have diverged.
 	writtenKeys, uncertainKeys map[string]bool
-	// commandKeys were read or written by the executing command.
-	commandKeys []string
+	// commandKeys were read or written by the executing command, and commandWrites were written.
+	commandKeys, commandWrites []string
 }
 
 // finishCommand follows each command of the replay.
@@ -40,8 +40,16 @@ func (d *damagedState) finishCommand(data []byte) {
 		for _, key := range d.commandKeys {
 			d.uncertainKeys[key] = true
 		}
+		// If such a write has waited for a lock on the replica, it was still the last one. One that waits in the replay has written nothing.
+		slices.Sort(d.commandWrites)
+		kv.VisitOverwrittenKeys(data, func(key []byte) {
+			recordKey := string(record.AppendValueKey(nil, key))
+			if _, isWritten := slices.BinarySearch(d.commandWrites, recordKey); isWritten {
+				delete(d.uncertainKeys, recordKey)
+			}
+		})
 	}
-	d.commandKeys = d.commandKeys[:0]
+	d.commandKeys, d.commandWrites = d.commandKeys[:0], d.commandWrites[:0]
 }
 
 // Get implements storage.Reader.
@@ -72,15 +80,19 @@ func (d *damagedState) ScanReverse(lower, upper []byte, visit func(key, value []
 	return ignoreDamage(d.Batch.ScanReverse(lower, upper, visit))
 }
 
+func (d *damagedState) recordWrite(key string) {
+	d.writtenKeys[key], d.commandKeys, d.commandWrites = true, append(d.commandKeys, key), append(d.commandWrites, key)
+}
+
 // Set implements storage.Writer.
 func (d *damagedState) Set(key, value []byte) {
-	d.writtenKeys[string(key)], d.commandKeys = true, append(d.commandKeys, string(key))
+	d.recordWrite(string(key))
 	d.Batch.Set(key, value)
 }
 
 // Delete implements storage.Writer.
 func (d *damagedState) Delete(key []byte) {
-	d.writtenKeys[string(key)], d.commandKeys = true, append(d.commandKeys, string(key))
+	d.recordWrite(string(key))
 	d.Batch.Delete(key)
 }
 

@@ -18,3 +18,27 @@ func TestKeysThatACommandOnlyNamesAreUncertainAfterADivergence(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAppliedUnconditionalWriteIsCertainAfterADivergence(t *testing.T) {
+	key := []byte("balance")
+	recordKey := string(record.AppendValueKey(nil, key))
+	for _, test := range []struct {
+		operation            kv.Operation
+		isWritten, isCertain bool
+	}{
+		{kv.Operation{Code: kv.CodeSet, Key: key}, true, true},
+		{kv.Operation{Code: kv.CodeDelete, Keys: [][]byte{key}}, true, true},
+		{kv.Operation{Code: kv.CodeSet, Key: key}, false, false},
+		{kv.Operation{Code: kv.CodeSetIfAbsent, Key: key}, true, false},
+		{kv.Operation{Code: kv.CodeAppend, Key: key}, true, false},
+	} {
+		state := damagedState{isUncertain: true, writtenKeys: map[string]bool{}, uncertainKeys: map[string]bool{recordKey: true}}
+		if test.isWritten {
+			state.recordWrite(recordKey)
+		}
+		state.finishCommand(kv.AppendOperationsCommand(nil, 0, []kv.Operation{test.operation}, nil))
+		if state.uncertainKeys[recordKey] == test.isCertain {
+			t.Errorf("the key is uncertain: %t after %+v", state.uncertainKeys[recordKey], test)
+		}
+	}
+}

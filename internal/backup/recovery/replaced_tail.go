@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
 // SaveReplacedTails dumps each replica whose last log entries a rolled-back majority has replaced, with those entries
@@ -17,7 +18,7 @@ func (s *Service) SaveReplacedTails(ctx context.Context) error {
 		task, err := s.Host.LoadLoggedEntries(group)
 		if err == nil {
 			// The replica continues, and may be dumped again, so the log sequence replaces its id in the file name.
-			err = s.dumpHaltedReplica(ctx, task, base.ReplicaID(s.Host.GetLogSequence()))
+			err = s.dumpHaltedReplica(ctx, &multiraft.HaltedLog{ApplyTask: *task}, base.ReplicaID(s.Host.GetLogSequence()))
 		}
 		if err != nil {
 			return fmt.Errorf("save the replaced writes of %v: %w", group, err)

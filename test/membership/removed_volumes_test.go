@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,5 +144,25 @@ func TestRemovedNodeErasesItsDataOnceAnOutageEnds(t *testing.T) {
 				t.Errorf("log segment count = %d, expected 0", count)
 			}
 		})
+	}
+}
+
+func TestRemovedNodeErasesItsDataAlthoughItIsTerminated(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 4})
+	removed := c.Nodes()[3]
+	removed.ExpectExit()
+	terminated := make(chan struct{})
+	go func() {
+		for removed.IsRunning() && !strings.Contains(removed.ReadLogTail(20), "handing leadership over") {
+			time.Sleep(time.Millisecond)
+		}
+		_ = removed.Terminate() // A late signal can end a process that has already removed its handler.
+		close(terminated)
+	}()
+	c.MustRunAdmin("node", "remove", formatID(removed.ID()))
+	<-terminated
+	if count := countLogSegments(t, removed); count > 0 {
+		t.Errorf("log segment count = %d, expected 0", count)
 	}
 }

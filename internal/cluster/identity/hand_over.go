@@ -37,7 +37,7 @@ var HandOverMethod = transport.Method[HandOverRequest, HandOverResponse]{Name: "
 
 // ErrHandOverUnconfirmed means that a removed node keeps its data until a later start gets the confirmation.
 var ErrHandOverUnconfirmed = errors.New("this node was removed from the cluster, but keeps its data, which may hold the only copy of its shards; " +
-	"start it again once they have leaders, or read it with `stillpoint node dump`")
+	"start it again once they have leaders and a member runs release 0.3.1 or later, or read it with `stillpoint node dump`")
 
 // HandOverRequest lists the replicas of a removed node.
 type HandOverRequest struct {

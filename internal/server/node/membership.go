@@ -14,8 +14,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// handOverConfirmationTimeout bounds the wait of one process of a removed node for the leaders of its groups.
-const handOverConfirmationTimeout = time.Minute
+const (
+	// handOverConfirmationTimeout bounds the wait of one process of a removed node for the leaders of its groups.
+	handOverConfirmationTimeout = time.Minute
+	// handOverGracePeriod is how long that wait continues after a request to stop, because no further start may follow.
+	handOverGracePeriod = 5 * time.Second
+)
 
 func (n *Node) getCoordinatorID() (id base.NodeID) {
 	if current := n.Member.GetTopology(); current != nil {
@@ -60,8 +64,9 @@ func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 // finishRemoval runs after the log and the engine have closed. It returns no error for the removal itself,
 // so that a supervisor restarts the server only to repeat an unconfirmed hand-over.
 func (n *Node) finishRemoval(ctx context.Context) error {
-	confirmationContext, cancel := context.WithTimeout(ctx, handOverConfirmationTimeout)
+	confirmationContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverConfirmationTimeout)
 	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(handOverGracePeriod, cancel) })()
 	options := transport.Options{Dial: n.Environment.Dial, LookupHost: n.Environment.LookupHost, Certificates: n.Security.Certificates}
 	if err := identity.ConfirmHandOver(confirmationContext, n.Directory, options, n.Config.JoinAddresses, n.Logger); err != nil {
 		if ctx.Err() == nil {

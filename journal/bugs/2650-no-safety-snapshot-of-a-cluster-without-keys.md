@@ -11,4 +11,6 @@ the restore takes a safety snapshot. The query only reads the header, so no logg
 
 **Cost.** Up to two more shard queries for a cluster without keys. One with ids now needs a writable repository, or `--safety-snapshot never`. The query needs cluster version 5, so the bug remains until `upgrade finalize`.
 
+It also remains if the source is of another cluster: see [bug 2720](2720-ids-of-a-new-cluster-broke-the-restore-after-a-lost-site.md).
+
 **Test.** audit `TestRestoreSavesTheIDsOfAClusterWithoutKeys`.

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -30,4 +32,36 @@ func TestRestoreSavesTheIDsOfAClusterWithoutKeys(t *testing.T) {
 	if !bytes.Contains(lines, []byte("enqueue:1")) || !bytes.Contains(lines, []byte("finish:1")) {
 		t.Errorf("lines = %s, expected the ids enqueue:1 and finish:1", lines)
 	}
+}
+
+// restoreOverIDs restores a snapshot of source into target, after a transaction that leaves target without keys.
+func restoreOverIDs(t *testing.T, source, target *clustertest.Cluster) restore.Operation {
+	sourceID, client := source.MustCreateSnapshot().ID, target.NewClient()
+	clustertest.WaitUntil(t, func() error { return client.Do(t.Context(), "TXN", "{job}finish:1", "DEL", "job").Err() })
+	return clustertest.DecodeJSON[restore.Operation](t, target.MustRunAdmin("restore", sourceID, "--repository", source.Repository, "--yes", "--json"))
+}
+
+func TestNewClusterWithIDsTakesOverTheRetentionOfItsSource(t *testing.T) {
+	t.Parallel()
+	source, target := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	source.MustRunAdmin("snapshot", "retention", "--keep-daily", "4321")
+	if operation := restoreOverIDs(t, source, target); operation.SafetySnapshotID != "" {
+		t.Errorf("restore = %+v, expected no safety snapshot before the adoption of the source's recipients and policy", operation)
+	}
+	if retention := target.MustRunAdmin("snapshot", "retention", "--json"); !bytes.Contains(retention, []byte("4321")) {
+		t.Errorf("retention = %s, expected the source's 4321 daily snapshots", retention)
+	}
+}
+
+func TestKnownIssueRestoreFromAnotherClusterDropsTheIDsOfAClusterWithoutKeys(t *testing.T) {
+	t.Parallel()
+	source, target := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	target.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
+	startID := target.MustCreateSnapshot().ID
+	restoreOverIDs(t, source, target)
+	var violation error
+	if lines := target.MustRun("feed", "--repository", target.Repository, "--from", startID, "--to", target.MustCreateSnapshot().ID); !bytes.Contains(lines, []byte("finish:1")) {
+		violation = errors.New("the feed omits the id finish:1")
+	}
+	testkit.ExpectFailure(t, violation, "^the feed omits the id finish:1$")
 }

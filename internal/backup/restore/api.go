@@ -93,7 +93,7 @@ type Plan struct {
 	ReplicaCount int `json:"replica_count"`
 	// HasKeys reports whether an available shard holds a key.
 	HasKeys bool `json:"has_keys"`
-	// HasIDs is set for a cluster with a repository and without keys whose shards have stored a transaction id. It needs base.FeatureRestoreChecks.
+	// HasIDs is set for a cluster with a repository and without keys whose shards have stored a transaction id, if the source is its own cut. It needs base.FeatureRestoreChecks.
 	HasIDs bool `json:"has_ids,omitempty"`
 	// UsesCheckpoints is set if nodes have local checkpoints from which they may stage.
 	UsesCheckpoints bool `json:"uses_checkpoints"`

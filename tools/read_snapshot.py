@@ -168,13 +168,33 @@ def find_recovery_point(repository, time, cluster_id):
     raise LookupError("no recovery point is that old")
 
 
+def read_start_time(repository, series):
+    """Returns the time of the first history record of series, or None if it has none."""
+    path = repository / "history" / series / f"{1:012}"
+    events = read_envelope(path, "history").get("events") if path.exists() else None
+    return parse_time(events[-1]["time"]) if events else None
+
+
+def has_continued_in(repository, directory, series, cut_time):
+    """Reports whether the series in directory supersedes the cut of series at cut_time. A clone, which started before that cut, needs a newer selectable cut."""
+    head, start_time, own_start_time = read_head(directory), read_start_time(repository, directory.name), read_start_time(repository, series)
+    if series.startswith(directory.name) or (start_time and own_start_time and start_time < own_start_time):
+        return False
+    if start_time is None or start_time >= cut_time:
+        return parse_time(head["time"]) > cut_time
+    cuts = [run["last"] for run in head.get("runs", []) if not run.get("is_replaced")]
+    if head.get("manifest") and not head["manifest"].get("is_replaced") and head["manifest"]["kind"] != "safety":
+        cuts.append(head["manifest"])
+    return any(parse_time(cut["cut_time"]) > cut_time for cut in cuts)
+
+
 def require_newest_state(repository, head, point):
     """Fails if repository shows a later cut, series or restore than point, or a move of the cluster. head is that of the series of point."""
     series = head["cluster_id"]
     require(head["manifest"]["id"] == point["id"], f"the newest cut is {head['manifest']['id']}, not the recovery point {point['id']}; {ID_ADVICE}")
     cluster_id = re.sub(r"(?<=.{8})(0[0-9a-f]{8})+$", "", series)
     for directory in repository.glob(f"sequence/{cluster_id}*"):
-        is_later = directory.name != series and parse_time(read_head(directory)["time"]) > parse_time(point["cut_time"])
+        is_later = directory.name != series and has_continued_in(repository, directory, series, parse_time(point["cut_time"]))
         require(not is_later, f"the cluster has continued in the series {directory.name}; {ID_ADVICE}")
     records = [head, *(read_envelope(path, "history") for path in repository.glob(f"history/{series}/" + "[0-9]" * 12))]
     restores = [event for record in records for event in record.get("events", []) if event["kind"] == "restore" and event["generation"] > point["generation"]]

@@ -150,13 +150,15 @@ func (r *Repository) ListSuccessors(ctx context.Context, clusterID string) ([]st
 
 // hasStartedBefore compares the first history records of two series. It returns false if one is unreadable.
 func (r *Repository) hasStartedBefore(ctx context.Context, clusterID, otherID string) bool {
-	readStartTime := func(id string) time.Time {
-		record, _, err := r.withoutSignatureChecks().readHistoryRecord(ctx, id, 1)
-		if err != nil || len(record.Events) == 0 {
-			return time.Time{}
-		}
-		return record.Events[len(record.Events)-1].Time
+	startTime := r.readStartTime(ctx, clusterID)
+	return !startTime.IsZero() && startTime.Before(r.readStartTime(ctx, otherID))
+}
+
+// readStartTime returns the time of the first history record of series, or zero if that is unreadable.
+func (r *Repository) readStartTime(ctx context.Context, series string) time.Time {
+	record, _, err := r.withoutSignatureChecks().readHistoryRecord(ctx, series, 1)
+	if err != nil || len(record.Events) == 0 {
+		return time.Time{}
 	}
-	startTime := readStartTime(clusterID)
-	return !startTime.IsZero() && startTime.Before(readStartTime(otherID))
+	return record.Events[len(record.Events)-1].Time
 }

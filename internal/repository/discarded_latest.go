@@ -18,7 +18,7 @@ func (s Selector) CheckNotDiscarded(ctx context.Context, snapshot Manifest) erro
 	if err != nil {
 		return err
 	}
-	restores, err := s.listLaterRestores(ctx, head, snapshot)
+	restores, err := s.listLaterRestores(ctx, head, snapshot, includeClones)
 	isDiscarded := slices.ContainsFunc(restores, func(event Event) bool {
 		return getClusterID(event.Snapshot.ID) != snapshot.GetSeries() || compareIDs(event.Snapshot.ID, snapshot.ID) < 0
 	})

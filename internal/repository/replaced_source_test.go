@@ -75,3 +75,26 @@ func TestHoldOfARetiredClusterRefusesATimeAtWhichTheDataOfItsCutWasReplaced(t *t
 		}
 	}
 }
+
+func TestRestoreOfACloneLeavesTheTimesOfItsOriginalReadable(t *testing.T) {
+	for _, isClone := range []bool{true, false} {
+		c, _ := newMapCluster(t)
+		source, last := c.publishCut(KindManual), c.publishCut(KindManual)
+		successor := newModelCluster(t, c.target, NewForkID("c", 1), 2)
+		successor.publish(Change{Events: []Event{{Kind: EventHold, Time: last.CutTime.Add(time.Nanosecond), Snapshot: source.GetLink(), Reason: "start"}}})
+		expected := ErrTimeInGap
+		if isClone {
+			last, expected = c.publishCut(KindManual), nil
+		}
+		restoreTime := last.CutTime.Add(time.Second)
+		successor.publish(Change{Events: []Event{{Kind: EventRestore, Time: restoreTime, Snapshot: source.GetLink(), Generation: last.Generation + 1}}})
+		for _, selector := range []string{"@now", formatTimeSelector(restoreTime)} {
+			if err := NewSelector(c.target).CheckTimeIsCovered(t.Context(), selector, last); !errors.Is(err, expected) {
+				t.Errorf("isClone = %v: a reader's error of %s = %v, expected %v", isClone, selector, err, expected)
+			}
+			if _, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), selector, "c"); !errors.Is(err, ErrTimeInGap) {
+				t.Errorf("isClone = %v: a restore's error of %s = %v, expected %v", isClone, selector, err, ErrTimeInGap)
+			}
+		}
+	}
+}

@@ -18,6 +18,12 @@ const (
 	selectorPrecision = time.Second
 )
 
+// clonePolicy says whether the restores of a clone count as those of its original. They do for a restore, because the clone may
+// have taken over the clients. A reader asks for the data of one series, which no clone changes.
+type clonePolicy bool
+
+const includeClones, skipClones clonePolicy = true, false
+
 // ErrTimeInGap means that the writes between a time and the cut before it are in no cut up to that time.
 var ErrTimeInGap = errors.New("the time is in a gap of the recovery points")
 
@@ -36,7 +42,7 @@ func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceClus
 	case err != nil || !isTime:
 		return manifest, err
 	}
-	if err := s.checkNotReplaced(ctx, selector, manifest, limit); err != nil {
+	if err := s.checkNotReplaced(ctx, selector, manifest, limit, includeClones); err != nil {
 		return Manifest{}, err
 	}
 	if limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
@@ -63,7 +69,7 @@ func (s Selector) CheckTimeIsCovered(ctx context.Context, selector string, selec
 	if !isTime {
 		return nil
 	}
-	if err := s.checkNotReplaced(ctx, selector, selected, limit); err != nil {
+	if err := s.checkNotReplaced(ctx, selector, selected, limit, skipClones); err != nil {
 		return err
 	}
 	if !limit.Equal(maxTime) && limit.Sub(selected.CutTime) > idlePointInterval+maxPointDelay {
@@ -109,11 +115,11 @@ func (s Selector) checkNotDamaged(ctx context.Context, cut Manifest) error {
 }
 
 // checkNotReplaced fails if the last restore up to limit replaced the data of selected with that of another cut.
-func (s Selector) checkNotReplaced(ctx context.Context, selector string, selected Manifest, limit time.Time) error {
+func (s Selector) checkNotReplaced(ctx context.Context, selector string, selected Manifest, limit time.Time, clones clonePolicy) error {
 	var restores []Event
 	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(selected.ID))
 	if err == nil {
-		restores, err = s.listLaterRestores(ctx, head, selected)
+		restores, err = s.listLaterRestores(ctx, head, selected, clones)
 	}
 	if err != nil {
 		return fmt.Errorf("resolve %s: %w", selector, err)
@@ -131,7 +137,7 @@ func (s Selector) checkNotReplaced(ctx context.Context, selector string, selecte
 }
 
 // listLaterRestores returns each EventRestore after selected, in its series and in those under which its cluster has continued.
-func (s Selector) listLaterRestores(ctx context.Context, head Statement, selected Manifest) ([]Event, error) {
+func (s Selector) listLaterRestores(ctx context.Context, head Statement, selected Manifest, clones clonePolicy) ([]Event, error) {
 	history := newSnapshotHistory(s.repository, head)
 	if err := history.readUntil(ctx, func() bool { return history.sequenceNumber <= selected.SequenceNumber }); err != nil {
 		return nil, err
@@ -142,6 +148,9 @@ func (s Selector) listLaterRestores(ctx context.Context, head Statement, selecte
 		return nil, err
 	}
 	for _, id := range successorIDs {
+		if clones == skipClones && s.isClone(ctx, id, head) {
+			continue
+		}
 		// A record can only cause a refusal here, so it needs no trusted signature.
 		later, err := s.repository.withoutSignatureChecks().ReadHistory(ctx, id)
 		if err != nil && !IsDamage(err) {
@@ -152,6 +161,12 @@ func (s Selector) listLaterRestores(ctx context.Context, head Statement, selecte
 		})...)
 	}
 	return restores, nil
+}
+
+// isClone reports whether the series of head has a cut after the start of successorID, so that both have run at once.
+func (s Selector) isClone(ctx context.Context, successorID string, head Statement) bool {
+	startTime := s.repository.readStartTime(ctx, successorID)
+	return !startTime.IsZero() && head.Manifest != nil && head.Manifest.CutTime.After(startTime)
 }
 
 // findGap reports whether recovery points are missing between selected and limit, and returns the next one if that is known.

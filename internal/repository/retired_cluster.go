@@ -91,7 +91,7 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 	}
 	// Here @now means the last cut of the series, wherever its cluster has continued.
 	if limit, _ := ParseTime(strings.TrimPrefix(selector, "@")); err == nil && limit.Equal(maxTime) {
-		err = NewSelector(c.repository).checkNotReplaced(ctx, selector, manifest, limit)
+		err = NewSelector(c.repository).checkNotReplaced(ctx, selector, manifest, limit, skipClones)
 	} else if err == nil {
 		err = NewSelector(c.repository).CheckTimeIsCovered(ctx, selector, manifest)
 	}

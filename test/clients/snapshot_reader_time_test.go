@@ -77,3 +77,30 @@ func TestPythonReaderRefusesNowInARepositoryThatTheClusterHasLeft(t *testing.T) 
 	cluster.MustRunAdmin("snapshot", "settings", "--repository", t.TempDir())
 	expectReaderRefusal(t, cluster.Repository, "@now", "has moved to the repository")
 }
+
+func TestPythonReaderIgnoresTheRestoreOfAClone(t *testing.T) {
+	t.Parallel()
+	const clusterID = "aaaaaaaaaaaa"
+	startTime, directory := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), t.TempDir()
+	target, err := repository.Open(t.Context(), directory, repository.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	original, clone := contentstest.NewBuilder(t, target, clusterID, 4), contentstest.NewBuilder(t, target, repository.NewForkID(clusterID, 1), 4)
+	original.CutTime, clone.CutTime = startTime, startTime.Add(10*time.Second)
+	source, err := target.ReadManifest(t.Context(), original.Publish())
+	if err != nil {
+		t.Fatal(err)
+	}
+	clone.Publish()
+	original.Kind, original.CutTime = repository.KindPoint, startTime.Add(20*time.Second)
+	pointID := original.Publish()
+	restore := repository.Event{Kind: repository.EventRestore, Time: startTime.Add(30 * time.Second), Snapshot: source.GetLink(), Generation: 2}
+	clone.PublishChange(repository.Change{Time: restore.Time, Events: []repository.Event{restore}})
+	if output, err := runPythonReader(t, directory, "@now", "--source-cluster", clusterID); err != nil || !strings.Contains(string(output), pointID) {
+		t.Errorf("output = %s, error = %v, expected the cut %s", output, err, pointID)
+	}
+	clone.CutTime = startTime.Add(40 * time.Second)
+	clone.Publish()
+	expectReaderRefusal(t, directory, "@now", "has continued in the series", "--source-cluster", clusterID)
+}

@@ -55,13 +55,10 @@ func (g seriesGraph) isRepeatedRecovery(ctx context.Context, current *series, re
 	if !isSource {
 		return false, err
 	}
-	if isAtOrBefore(cut, getRestoredCut(own)) {
-		return true, nil
-	}
-	// The source may have taken the data back before it took a later cut.
+	// If the source has taken the data back, its cuts since then lie between them, whichever cut restore has.
 	restores, err := g.listClusterRestores(ctx, getRestoredClusterID(restore))
 	hasRestoredSince := slices.ContainsFunc(restores, func(other repository.Event) bool { return other.Time.After(own.Time) })
-	return err == nil && !hasRestoredSince && g.findSeries(cut.GetSeries()) != nil, err
+	return err == nil && !hasRestoredSince && (isAtOrBefore(cut, getRestoredCut(own)) || g.findSeries(cut.GetSeries()) != nil), err
 }
 
 // isAtOrBefore reports whether the ids show that cut is limit, or an earlier cut of its series.
@@ -70,12 +67,8 @@ func isAtOrBefore(cut, limit repository.Manifest) bool {
 }
 
 // selectFirstRestore returns the one of restores at which a consumer at position enters their series: the first after position,
-// or else the last. If that repeats the restores before it, or goes back behind them, those were no drills, and it returns their first.
+// or else the last. The earlier ones can be drills, or the consumer can have their cuts already.
 func selectFirstRestore(restores []repository.Event, position repository.Manifest) repository.Event {
 	index := slices.IndexFunc(restores, func(restore repository.Event) bool { return restore.Time.After(position.CutTime) })
-	index = (index + len(restores)) % len(restores)
-	for index > 0 && isAtOrBefore(getRestoredCut(restores[index]), getRestoredCut(restores[index-1])) {
-		index--
-	}
-	return restores[index]
+	return restores[(index+len(restores))%len(restores)]
 }

@@ -50,6 +50,10 @@ func TestFeedListsTheCutsOfASourceThatTookItsDataBack(t *testing.T) {
 		last := r.publishValue(r.restoreCut(source, from), "c")
 		r.publishValue(r.restoreCut(r.startRecordedSeries(standbyID, 0), last), "d")
 		r.expectValues(Options{From: from, Series: standbyID}, "!c!d", nil)
+
+		const thirdClusterID = "thirdcluster"
+		r.publishValue(r.restoreCut(r.startRecordedSeries(thirdClusterID, 0), first), "e")
+		r.expectValues(Options{From: from, Series: thirdClusterID}, "!c!e", nil)
 	})
 }
 
@@ -72,15 +76,26 @@ func TestFeedAsksAboutAStandbyThatStartedBeforeItsPosition(t *testing.T) {
 	})
 }
 
-func TestFeedEntersAClusterAtTheFirstOfItsRestoresOfOneCut(t *testing.T) {
+func TestFeedOmitsADrillOfTheCutThatAStandbyRestoresAgain(t *testing.T) {
 	runWithRepository(t, func(r testRepository) {
-		former, successor := r.startRecordedSeries(clusterID, 0), r.startRecordedSeries(standbyID, 0)
-		r.publishValue(r.restoreCut(successor, r.publishValue(former, "a")), "x")
-		restored := r.publishValue(former, "b")
-		r.restoreCut(successor, restored)
-		from := r.publishValue(former, "b")
-		r.publishValue(successor, "c")
-		r.publishValue(r.restoreCut(successor, restored), "d")
-		r.expectValues(Options{From: from, Series: standbyID}, "!c!d", nil)
+		production, standby := r.startRecordedSeries(clusterID, 0), r.startRecordedSeries(standbyID, 0)
+		restored := r.publishValue(production, "a")
+		r.publishValue(r.restoreCut(standby, restored), "x")
+		from := r.publishValue(production, "b")
+		r.publishValue(r.restoreCut(standby, restored), "c")
+		if warnings := r.expectValues(Options{From: from, Series: standbyID}, "!c", nil); !strings.Contains(warnings, "earlier restores") {
+			t.Errorf("warnings = %q, expected one about the omitted drill", warnings)
+		}
+	})
+}
+
+func TestFeedRepeatsNoCutAfterASecondFailover(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		production, standby := r.startRecordedSeries(clusterID, 0), r.startRecordedSeries(standbyID, 0)
+		restored := r.publishValue(production, "a")
+		listed := r.publishValue(r.restoreCut(standby, restored), "b")
+		from := r.publishValue(r.restoreCut(production, listed), "c")
+		r.publishValue(r.restoreCut(standby, restored), "d")
+		r.expectValues(Options{From: from, Series: standbyID}, "!d", nil)
 	})
 }

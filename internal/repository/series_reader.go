@@ -69,6 +69,8 @@ type SeriesReader struct {
 	Series string
 	// FirstHeadNumber is the number of the head at the first call of ReadCut.
 	FirstHeadNumber uint64
+	// MinGeneration is the first generation that the caller needs. ReadCut can omit cuts of earlier ones, which may have expired.
+	MinGeneration base.Generation
 
 	repository *Repository
 	position   Manifest
@@ -173,8 +175,9 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 		return nil, err
 	}
 	for _, statement := range []Statement{head, oldest} {
-		if statement.Manifest != nil && statement.Manifest.ID == s.position.ID {
-			s.number, s.hash = statement.Number, statement.GetHash()
+		// Generations never decrease within a series, so no cut up to a statement has a later one than its Manifest.
+		if statement.Manifest != nil && (statement.Manifest.ID == s.position.ID || statement.Manifest.Generation < s.MinGeneration) {
+			s.position, s.number, s.hash = *statement.Manifest, statement.Number, statement.GetHash()
 			return s.ReadCut(ctx)
 		}
 	}

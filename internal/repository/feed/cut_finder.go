@@ -99,6 +99,7 @@ func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 	}
 	c.current, c.minGeneration, c.chosen = step.next, step.generation, nil
 	c.reader = repository.NewSeriesReader(c.current.store.source, c.current.Series, c.position)
+	c.reader.MinGeneration = c.minGeneration
 	for len(c.chosenIDs) > 0 && c.chosenIDs[0] == c.current.Series {
 		c.chosenIDs = c.chosenIDs[1:]
 	}
@@ -128,6 +129,7 @@ func (c *cutFinder) updateGraph(ctx context.Context) (err error) {
 	}
 	if current.store != c.current.store {
 		c.reader = repository.NewSeriesReader(current.store.source, current.Series, c.position)
+		c.reader.MinGeneration = c.minGeneration
 	}
 	c.current = current
 	return nil

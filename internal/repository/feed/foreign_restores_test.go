@@ -99,3 +99,19 @@ func TestFeedRepeatsNoCutAfterASecondFailover(t *testing.T) {
 		r.expectValues(Options{From: from, Series: standbyID}, "!d", nil)
 	})
 }
+
+func TestFeedEntersAStandbyWhoseEarlierCutsHaveExpired(t *testing.T) {
+	runWithRepository(t, func(r testRepository) {
+		production, standby := r.startRecordedSeries(clusterID, 0), r.startRecordedSeries(standbyID, 0)
+		r.publishValue(r.restoreCut(standby, r.publishValue(production, "a")), "x")
+		r.publishValue(standby, "y")
+		lastDrillCut, from := r.publishValue(standby, "z"), r.publishValue(production, "b")
+		r.publishValue(r.restoreCut(standby, from), "c")
+		last := r.publishValue(standby, "d")
+		standby.PublishChange(repository.Change{Time: time.Now(), OldestNumber: lastDrillCut.SequenceNumber})
+		r.expectValues(Options{From: from, Series: standbyID}, "!cd", nil)
+
+		standby.PublishChange(repository.Change{Time: time.Now(), OldestNumber: last.SequenceNumber})
+		r.expectValues(Options{From: from, Series: standbyID}, "", repository.ErrPositionExpired)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -28,6 +29,8 @@ func (h *Host) CheckLeaderHistory(ctx context.Context, leader base.NodeID, entry
 
 // compareWithTermEnds is CheckLeaderHistory for a leader whose result of ListTermEnds is ends.
 func compareWithTermEnds(entry EntryID, ends []base.TermEnd) error {
+	// An empty replica, and a log whose truncation was interrupted, start with an unknown term.
+	ends = slices.DeleteFunc(slices.Clone(ends), func(end base.TermEnd) bool { return end.Term == 0 })
 	switch {
 	case entry.Term == 0 || containsEntry(ends, entry.Index, entry.Term):
 		return nil

@@ -32,3 +32,13 @@ func TestComparisonWithTheTermEndsOfALeader(t *testing.T) {
 		t.Errorf("without a replica on the leader: error = %v, expected %v", err, errEntryNotApplied)
 	}
 }
+
+func TestTermEndWithoutATermIsNoEvidenceOfDivergence(t *testing.T) {
+	entry := EntryID{Group: testGroup, Index: 50, Term: 4}
+	if err := compareWithTermEnds(entry, []base.TermEnd{{Index: 80}, {Term: 5, Index: 100}}); err != nil {
+		t.Errorf("after an interrupted truncation: error = %v, expected none", err)
+	}
+	if err := compareWithTermEnds(entry, []base.TermEnd{{}}); !errors.Is(err, errEntryNotApplied) {
+		t.Errorf("with an empty replica on the leader: error = %v, expected %v", err, errEntryNotApplied)
+	}
+}

@@ -16,8 +16,14 @@ After a crash or a power loss no witness has lost a frame, and copies that start
 
 **Cost.** One more call to a rolled-back witness in each round of a start, and one dump of each affected shard. No format or message changes.
 
-**Not covered,** from reading. The tail is still replaced if it is the node's only lost write, and one of these holds:
+**Not covered.** The tail is still replaced if it is the node's only lost write, and one of these holds:
 
 - The node did not restart, but was frozen or cut off between the batch and the leader's next message. Raft messages do not say that their sender was rolled back.
-- No rolled-back witness that has committed a replacement answers during the start.
+  `TestKnownIssueFrozenPeerDiscardsItsLastWriteAfterARollback`
+- No rolled-back witness that has committed a replacement answers during the start, and an operator accepts this disk too. Without that, the node waits for
+  a peer that saw it stop, and then saves the tail. By reading, the answer of such a peer outside the shard also ends the wait, but runs with a second shard did not show it.
+  `TestKnownIssuePeerThatStartsWithoutARolledBackWitnessDiscardsItsLastWrite`
 - The node has seen no log frame of the witnesses that their copies lack, so the copies are at most about two seconds older than its disk.
+  `TestKnownIssuePeerDiscardsItsLastWriteAfterARollbackToRecentCopies`
+
+Real processes have shown each case. The expected-failure tests are scripted clusters of multiraft, and `TestReturningPeerKeepsItsLastWriteAfterARollback` is their control.

@@ -23,3 +23,4 @@ Quarantined state has no readable entry to compare, and a removed node may not h
 
 **Not covered.** A leader of release 0.3.0 lists no term ends. A leader also passes if it has forgotten the term at the entry's index, which takes a compaction,
 and either 64 later terms or a restart before cluster version 5. Saving the replica in those cases would leave a dump after ordinary moves.
+multiraft `TestKnownIssueLeaderThatHasForgottenATermConfirmsAnErasure` shows both ways to forget the term. Neither was tried on real processes.

@@ -17,6 +17,9 @@ An original that was stopped during the acceptance of its clone includes the aut
 If a silent node runs as the coordinator, or the repository fails, the disk waits for another acceptance. A stopped original refuses clients after its restart while the author's node is down or removed.
 
 **Not covered.** Fewer silent nodes than a shard's majority are not fenced, so that the loss of one node delays no acceptance. They can serve alone only if `shard recover` has left them a shard with fewer voters after the copies.
+identity `TestKnownIssueAcceptanceDoesNotFenceTheSilentSurvivorOfARecovery` shows the missing fence. Five real processes showed its effect: the survivor was frozen before its shard had a second voter,
+the other four were accepted and served, and after they stopped, the survivor acknowledged a write. That run takes a minute, so it is no test.
+In one run of three nodes, in which the recovery had re-formed the system group, its fence made the accepted nodes refuse clients instead.
 
 **Tests.** membership `TestPeersThatMissedAnAcceptanceDoNotServe`; identity `TestAcceptedDiskFencesASilentMajorityOfAShard`, `TestAcceptedDiskDoesNotWaitForASilentMinority`,
 `TestAcceptedPartialCloneDoesNotFenceItsRunningOriginal` and `TestSecondAcceptanceEndsTheWaitForALostRepositoryBesideSilentPeers`.

@@ -14,5 +14,8 @@ and could then have handed the role back. It now keeps each link until both ends
 **Cost.** One change of coordinator, which aborts a running snapshot attempt. The move still waits if the receiver reaches no voter that can lead. In that case the role
 can still change when a node becomes saturated, because the dead links of such a node are not listed.
 
+**Not covered.** cluster/membership `TestKnownIssueMoveWaitsForAReceiverThatReachesNoVoter` shows that wait. On real processes it outlasted `--rebuild-after` six times over,
+the shard served meanwhile, and the move ended once the links returned. A leader whose own replica departs is [bug 2730](2730-dead-link-of-a-departing-leader-stalls-a-move.md).
+
 **Tests.** placement `TestLeaderThatCannotReachTheArrivingReplicaIsReplacedOnlyByOneThatCan`; health `TestNewCoordinatorKeepsADeadLinkUntilBothEndsHaveReported`;
 membership `TestDrainOfASystemVoterEndsDespiteADeadLinkBetweenTheCoordinatorAndTheReceiver`.

@@ -104,7 +104,8 @@ func TestKeyGenerateKeepsExistingKeys(t *testing.T) {
 	t.Parallel()
 	keys := generateKeys(t)
 	before := readFiles(t, keys(""))
-	_, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "key", "generate", "encryption", "--dir", keys(""))
+	binary := clustertest.BuildBinary(t)
+	_, err := devcluster.RunCommand(clustertest.NewContext(t), binary, nil, "key", "generate", "encryption", "--dir", keys(""))
 	expectCommandError(t, err, "exists")
 	if after := readFiles(t, keys("")); len(after) != 4 || !maps.EqualFunc(before, after, bytes.Equal) {
 		t.Errorf("the %d key files differ from the 4 that were generated first", len(after))

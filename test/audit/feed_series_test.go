@@ -59,7 +59,8 @@ func TestFeedWaitsForAnOutageAtItsStart(t *testing.T) {
 	}))
 	defer server.Close()
 	location := "s3://bucket/prefix?region=us-east-1&use_path_style=true&endpoint=" + server.URL
-	command := exec.CommandContext(clustertest.NewContext(t), clustertest.BuildBinary(t), "feed", "--repository", location, "--from", "cluster1-000001", "--follow")
+	binary := clustertest.BuildBinary(t)
+	command := exec.CommandContext(clustertest.NewContext(t), binary, "feed", "--repository", location, "--from", "cluster1-000001", "--follow")
 	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=test-key", "AWS_SECRET_ACCESS_KEY=test-secret", "AWS_SESSION_TOKEN=", "AWS_PROFILE=", "AWS_EC2_METADATA_DISABLED=true")
 	stderr, err := command.StderrPipe()
 	mustSucceed(t, errors.Join(err, devcluster.StartProcess(command)))

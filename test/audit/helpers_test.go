@@ -145,7 +145,8 @@ func writeKeys(t *testing.T, cluster *clustertest.Cluster, values map[string]str
 func generateKeys(t *testing.T) (getPath func(name string) string) {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), "keys")
-	_, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "key", "generate", "--dir", directory)
+	binary := clustertest.BuildBinary(t)
+	_, err := devcluster.RunCommand(clustertest.NewContext(t), binary, nil, "key", "generate", "--dir", directory)
 	mustSucceed(t, err)
 	return func(name string) string { return filepath.Join(directory, name) }
 }

@@ -41,7 +41,8 @@ func TestSnapshotsOfAFormerClusterCanBeHeldAndDeleted(t *testing.T) {
 	cluster.Kill()
 	audit := auditor{t: t, repository: cluster.Repository}
 	run := func(arguments ...string) error {
-		_, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, append([]string{"repository", "--repository", audit.repository}, arguments...)...)
+		binary := clustertest.BuildBinary(t)
+		_, err := devcluster.RunCommand(clustertest.NewContext(t), binary, nil, append([]string{"repository", "--repository", audit.repository}, arguments...)...)
 		return err
 	}
 	runSigned := func(arguments ...string) error {

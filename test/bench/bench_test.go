@@ -220,7 +220,8 @@ func TestLedgerCheckFailsWhenATransferIsTwoWrites(t *testing.T) {
 
 func TestDemoAuditsTheRestoredCluster(t *testing.T) {
 	t.Parallel()
-	output, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "demo", "--json")
+	binary := clustertest.BuildBinary(t)
+	output, err := devcluster.RunCommand(clustertest.NewContext(t), binary, nil, "demo", "--json")
 	if err != nil {
 		t.Fatal(err)
 	}

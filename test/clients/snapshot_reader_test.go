@@ -160,7 +160,8 @@ func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T)
 		publishCounted("whole", false): salvageDirectory, publishCounted("partial", true): salvageDirectory,
 	} {
 		actual, readerErr := runPythonReader(t, directory, selector)
-		expected, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "snapshot", "verify", selector, "--repository", directory, "--json", "--allow-partial")
+		binary := clustertest.BuildBinary(t)
+		expected, err := devcluster.RunCommand(clustertest.NewContext(t), binary, nil, "snapshot", "verify", selector, "--repository", directory, "--json", "--allow-partial")
 		if err := errors.Join(readerErr, err); err != nil {
 			t.Fatal(err)
 		}

@@ -200,7 +200,8 @@ func TestNonLoopbackListenerIsRefusedBeforeItIsOpened(t *testing.T) {
 			}
 			arguments = append(arguments, flag, net.JoinHostPort(host, "0"))
 		}
-		_, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, arguments...)
+		binary := clustertest.BuildBinary(t)
+		_, err := devcluster.RunCommand(clustertest.NewContext(t), binary, nil, arguments...)
 		expectFailure(t, err, "or --insecure")
 	}
 }

@@ -8,7 +8,6 @@
 
 **Fix.** An unconditional `SET`, `MSET` or `DEL` that the replay applies clears the mark of its keys. If it waited for a lock on the replica, it still followed the holder's write.
 
-**Still open.** Other writes stay marked, although most are exact. With a lost descriptor, the replay holds the whole retained log and its writes in memory: the same tester measured 910 MiB and 350 s
-after 2.5 million `SET`s with `--memory 512MiB`. No fix was attempted, and no test shows it.
+**Still open.** Other writes stay marked, although most are exact. The memory of a replay after a lost descriptor is [bug 2740](2740-replay-after-a-lost-descriptor-exceeds-memory.md).
 
 **Tests.** recovery `TestOnlyAnAppliedUnconditionalWriteIsCertainAfterADivergence`.

@@ -137,8 +137,12 @@ func TestRecoverySavesTheKeysOfADamagedSurvivor(t *testing.T) {
 			dumpedValues := map[string][]byte{}
 			for line := range bytes.Lines(dump) {
 				entry := clustertest.DecodeJSON[dumpedLine](t, line)
-				if _, isRepeated := dumpedValues[entry.Key]; isRepeated || entry.Key == damagedKey && !entry.IsUncertain {
-					t.Errorf("the dump has %s, which is repeated, or unreadable and lacks is_uncertain", entry.Key)
+				if _, isRepeated := dumpedValues[entry.Key]; isRepeated || entry.IsUncertain != (entry.Key == damagedKey) {
+					t.Errorf("the dump has %s with is_uncertain %t (repeated: %t), expected each key once and only %s uncertain", entry.Key, entry.IsUncertain, isRepeated, damagedKey)
+				}
+				// The stored value is unreadable, so the replay has appended to an absent key, once for each logged APPEND.
+				if entry.Key == damagedKey && (entry.Text == "" || strings.ReplaceAll(entry.Text, "suffix", "") != "") {
+					t.Errorf("the dump has %d bytes for %s, expected only the logged suffixes", len(entry.Value)+len(entry.Text), damagedKey)
 				}
 				dumpedValues[entry.Key] = entry.Value
 			}

@@ -26,6 +26,8 @@ type dumpedLine struct {
 	Key         string
 	Value       []byte `json:"value_base64"`
 	IsUncertain bool   `json:"is_uncertain"`
+	// Text replaces Value if that is valid UTF-8.
+	Text string `json:"value"`
 }
 
 // soleReplica is a cluster with one node and one shard, whose only snapshot is empty.
@@ -99,16 +101,24 @@ func (r soleReplica) haltReplica(damagedKey string) {
 	waitForStatus(r.t, r.Cluster, func(status health.Status) bool { return status.UnavailableShardCount == 1 })
 }
 
-// expectValues fails if dump lacks over maxLostCount values, or has another value that is not uncertain.
-func (r soleReplica) expectValues(dump []byte, maxLostCount int) {
+// expectValues fails if dump lacks over maxLostCount values, has over maxUncertainCount uncertain lines, or has another value
+// that is not uncertain.
+func (r soleReplica) expectValues(dump []byte, maxLostCount, maxUncertainCount int) {
 	r.t.Helper()
-	remaining := maps.Clone(r.values)
+	remaining, uncertainCount := maps.Clone(r.values), 0
 	for text := range bytes.Lines(dump) {
-		if line := clustertest.DecodeJSON[dumpedLine](r.t, text); bytes.Equal(line.Value, remaining[line.Key]) {
+		line := clustertest.DecodeJSON[dumpedLine](r.t, text)
+		if line.IsUncertain {
+			uncertainCount++
+		}
+		if bytes.Equal(line.Value, remaining[line.Key]) {
 			delete(remaining, line.Key)
 		} else if !line.IsUncertain {
 			r.t.Errorf("the dump has an outdated value of %s without is_uncertain", line.Key)
 		}
+	}
+	if uncertainCount > maxUncertainCount {
+		r.t.Errorf("the dump has %d uncertain lines, expected at most %d", uncertainCount, maxUncertainCount)
 	}
 	if len(remaining) > maxLostCount {
 		r.t.Errorf("the dump lacks %d of %d keys, such as %s, expected at most %d", len(remaining), len(r.values), slices.Min(slices.Collect(maps.Keys(remaining))), maxLostCount)
@@ -136,7 +146,7 @@ func TestDumpHasTheIntactKeysBehindASparseDamagedBlock(t *testing.T) {
 	r.damageTables("key:0300", selectValueOffset)
 	r.haltReplica("key:0300")
 	mustRecover(t, r.Cluster)
-	r.expectValues(r.readDump("damaged"), blockKeyCount)
+	r.expectValues(r.readDump("damaged"), blockKeyCount, 3*blockKeyCount) // The filter of the damaged table has false positives.
 }
 
 func TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks(t *testing.T) {
@@ -147,7 +157,7 @@ func TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks(t *testing.T) {
 	r.damageTables("{slot}1400", selectValueOffset)
 	r.haltReplica("{slot}0100")
 	mustRecover(t, r.Cluster)
-	r.expectValues(r.readDump("damaged"), 2*blockKeyCount)
+	r.expectValues(r.readDump("damaged"), 2*blockKeyCount, 1)
 
 	// The tables outlast the replica and a restart, and have all keys once their blocks are readable again.
 	r.flushValues()
@@ -165,7 +175,7 @@ func TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("damaged/ has no table")
 	}
-	r.expectValues(r.MustRun("node", "dump", "--data-dir", filepath.Dir(paths[0])), 0)
+	r.expectValues(r.MustRun("node", "dump", "--data-dir", filepath.Dir(paths[0])), 0, len(r.values)) // It marks each line, because it has no log.
 }
 
 // loseDescriptor leaves values in an intact table, in the table with the descriptor, whose footer it damages, and only in the log.
@@ -188,12 +198,12 @@ func TestRecoverySavesAReplicaWhoseDescriptorIsDamaged(t *testing.T) {
 	}
 	r.loseDescriptor()
 	mustRecover(t, r.Cluster)
-	r.expectValues(r.readDump("damaged"), 0)
+	r.expectValues(r.readDump("damaged"), 0, 1)
 }
 
 func TestRestoreSavesAReplicaWhoseDescriptorIsDamaged(t *testing.T) {
 	r := startSoleReplica(t)
 	r.loseDescriptor()
 	r.MustRunAdmin("restore", r.snapshotID, "--replace", "--yes")
-	r.expectValues(r.readDump("replaced"), 0)
+	r.expectValues(r.readDump("replaced"), 0, 1)
 }

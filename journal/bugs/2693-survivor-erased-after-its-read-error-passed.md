@@ -6,10 +6,10 @@
 
 **Cause.** With a cut as the source, `MustSaveReplica` saved only a replica that was still damaged at its erasure.
 
-**Fix.** A recovery saves every replaced replica that has a state, whatever its source is.
+**Fix.** The recovery lists the shards with a damaged survivor in the topology's document `shared/damaged-survivors`, and their survivors are saved whatever their state is by then. A coordinator of 0.3.0 writes no such list.
 
 **Rejected.** Keeping the damage once the topology has the recovery. The error can pass between the choice and that update.
 
-**Cost.** A survivor that is older than the chosen cut is dumped too, and needs the space for that.
+**Failed attempt.** Saving every replaced survivor, which is [bug 2704](2704-dump-of-an-intact-survivor-blocked-a-recovery.md).
 
-**Tests.** system `TestSurvivorWhoseDamageHasEndedIsSavedBeforeALoadFromTheRepository`.
+**Tests.** system `TestSurvivorIsSavedBeforeALoadFromTheRepositoryOnlyIfItWasDamaged`.

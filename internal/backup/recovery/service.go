@@ -401,6 +401,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
 		}
 	}
+	update.Puts = append(update.Puts, recordDamagedSurvivors(coordinator.GetTopology(), planned.RecoveryPlan)...)
 	if isUnfinished {
 		report.addUnfinished(previous)
 	}

@@ -67,9 +67,10 @@ func MustSaveReplica(current *topology.Topology, replica multiraft.ReplicaStatus
 	}
 	if current.HasGroup(group) {
 		// A recovery never chooses a damaged replica, and the one that it has chosen can fail before it is copied.
-		// Damage from a read error can end after that choice, so any replica with a state is saved.
-		isReplaced := replica.Replica < current.GetShard(group.Shard()).RecoveredReplica
-		return isReplaced && (replica.IsDamaged || len(replica.Voters) > 0)
+		shard := current.GetShard(group.Shard())
+		isReplaced := replica.Replica < shard.RecoveredReplica
+		isUnchosenSurvivor := (shard.RecoverySource == "" || current.HadDamagedSurvivor(group)) && len(replica.Voters) > 0
+		return isReplaced && (replica.IsDamaged || isUnchosenSurvivor)
 	}
 	// The safety snapshot is not verified yet, and the kept files of a damaged replica may lack what its log has.
 	if replica.IsDamaged && HasKeptGenerations(current) {

@@ -53,11 +53,19 @@ func TestDamagedReplacedReplicaIsSavedUntilTheSafetySnapshotIsVerified(t *testin
 	}
 }
 
-func TestSurvivorWhoseDamageHasEndedIsSavedBeforeALoadFromTheRepository(t *testing.T) {
-	current := placementtest.NewTopology(3).Edit().Topology
-	shard, survivor := current.GetShard(1), base.NewReplicaID(1, 1)
-	shard.RecoveredReplica, shard.RecoverySource = base.NewReplicaID(2, 1), "snapshot"
-	if !MustSaveReplica(current, multiraft.ReplicaStatus{Group: current.GetGroupID(1), Replica: survivor, Voters: []base.ReplicaID{survivor}}, false) {
-		t.Error("MustSaveReplica = false, expected true")
+// An intact survivor that is older than the cut has no last copy, and its dump could take the space of the load.
+func TestSurvivorIsSavedBeforeALoadFromTheRepositoryOnlyIfItWasDamaged(t *testing.T) {
+	for _, wasDamaged := range []bool{false, true} {
+		editor := placementtest.NewTopology(3).Edit()
+		shard, survivor := editor.GetShard(1), base.NewReplicaID(1, 1)
+		shard.RecoveredReplica, shard.RecoverySource = base.NewReplicaID(2, 1), "snapshot"
+		if wasDamaged {
+			editor.SetDocument(topology.DamagedSurvivorsKey, editor.EncodeDamagedSurvivors([]base.ShardID{1}))
+		}
+		editor.SetDocument(topology.DamagedSurvivorsKey, editor.EncodeDamagedSurvivors([]base.ShardID{0}))
+		status := multiraft.ReplicaStatus{Group: editor.GetGroupID(1), Replica: survivor, Voters: []base.ReplicaID{survivor}}
+		if mustSave := MustSaveReplica(editor.Topology, status, false); mustSave != wasDamaged {
+			t.Errorf("wasDamaged = %t: MustSaveReplica = %t", wasDamaged, mustSave)
+		}
 	}
 }

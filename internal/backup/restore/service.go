@@ -141,8 +141,21 @@ func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Re
 // transportPeers implements Peers.
 type transportPeers struct{ transport *transport.Transport }
 
+// Stage returns when ctx ends, also for this node, whose handler runs in the caller's goroutine and can wait for a hung disk.
 func (p transportPeers) Stage(ctx context.Context, node base.NodeID, request StageRequest) (StageResponse, error) {
-	return stageMethod.Call(ctx, p.transport, node, request)
+	var response StageResponse
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		response, err = stageMethod.Call(ctx, p.transport, node, request)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return response, err
+	case <-ctx.Done():
+		return StageResponse{}, ctx.Err()
+	}
 }
 
 func (p transportPeers) ShardQuery(ctx context.Context, node base.NodeID, request ShardQueryRequest) (ShardQueryResponse, error) {

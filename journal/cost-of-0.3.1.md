@@ -35,7 +35,20 @@ A third series compared 7d3558d with c46d482d, which also tracks the delay of ea
 
 The rates overlap, and the host withheld the most CPU time in each build's first run. The p99 of `SET`s at the peak was 0.6 to 1.1 ms higher in all three pairs.
 
+A fourth series compared 7d3558d with 7603e2c8. The host withheld 152 to 305 s of CPU time in each run of the former, and 23 to 185 s in each of the latter. Rates are the counts of writes over 8 s.
+
+| Load | 0.3.0 | 7603e2c8 |
+|---|---|---|
+| Transfers/s at the peak | 129,000; 158,000; 78,000 | 190,000; 174,000; 137,000 |
+| `SET`s/s at the peak | 869,000; 860,000; 664,000 | 744,000; 825,000; 679,000 |
+| Their p99 in ms | 9.5, 8.7, 11.8 | 12.4, 9.6, 11.5 |
+| `SET`s for each CPU-second of the servers | 91,200; 90,100; 89,800 | 91,200; 85,200; 86,600 |
+| p99 in ms of 15,000 transfers/s | 27, 178, 82 | 239, 26, 27 |
+
+That noise hides any small difference in rate or latency. A `SET` took 0 to 6% more server CPU.
+
 **Elsewhere.** [Checks after a restore](checks-after-a-restore.md) has the time of a restore and of the first recovery point after it. Each bug's entry has its cost in availability.
 The largest are the refusal of plain `MULTI`s beside a lost watch (2042), the refusal of large parallel bulk loads (2051), a wait for the checksum after a restart of all replicas of a shard, for as long as further machines start (2008),
 up to two thirds fewer commits of transactions over 1,000 shards (2011),
 and a wait of 78 s for the first backup after a crash of all machines of 0.2.1 (2220). `revert` takes about 60% more server CPU (2262).
+An acceptance of disks beside silent nodes, or on 8 or more nodes, takes 33 s longer (2672). A removed server waits for a confirmation before it erases its data (2511), and the tables of a damaged replica keep their space (2531).

@@ -1,6 +1,7 @@
 package pebbleutil
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,7 @@ func (s *CompactionScheduler) runGranter() {
 		for s.tryGrant() {
 			isWaiting, _ := s.database.GetWaitingCompaction()
 			isQueued := queueLevel0Compaction(s.database, s.plan, isWaiting)
-			if s.database.Schedule(s) {
+			if s.runWaitingCompaction() {
 				continue
 			}
 			s.releaseGrant()
@@ -80,6 +81,20 @@ func (s *CompactionScheduler) runGranter() {
 			}
 		}
 	}
+}
+
+// runWaitingCompaction is pebble.DB.Schedule. Pebble 2.1 keeps its pick of a manual compaction after that is cancelled, and
+// panics when it is to run. It has then dropped the pick, released its locks and changed nothing else.
+func (s *CompactionScheduler) runWaitingCompaction() (isStarted bool) {
+	defer func() {
+		cause := recover()
+		if err, isError := cause.(error); isError && strings.HasPrefix(err.Error(), "did not find manual compaction") {
+			s.wake()
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return s.database.Schedule(s)
 }
 
 func (s *CompactionScheduler) takeWakeup() bool {

@@ -197,7 +197,7 @@ func TestCancelledRestoreUnfencesAcrossARestart(t *testing.T) {
 	cluster.expectKeys(liveValue)
 
 	operation = cluster.mustRestore(snapshotID, "--replace")
-	if _, err := restore.CancelRoute.Call(ctx, cluster.newAdminClient(), restore.Selector{ID: operation.ID}); !errors.Is(err, admin.ErrConflict) {
+	if _, err := restore.CancelRoute.Call(clustertest.NewContext(t), cluster.newAdminClient(), restore.Selector{ID: operation.ID}); !errors.Is(err, admin.ErrConflict) {
 		t.Fatalf("cancellation of a complete restore = %v, expected ErrConflict", err)
 	}
 }

@@ -3,11 +3,13 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
@@ -142,6 +144,36 @@ func TestReadsBeyondTheFilterLimitDoNotFallBackToPebble(t *testing.T) {
 	if filterBytes := engine.files.GetFilterBytes(); filterBytes > 3*keyCount {
 		t.Errorf("filters take %d bytes, expected those of at most two files", filterBytes)
 	}
+}
+
+func TestConcurrentLoadsRespectTheFilterLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = 200_000 // The filters of two groups exceed the block cache.
+		var isSlow atomic.Bool
+		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && isSlow.Load() {
+				time.Sleep(time.Millisecond) // Every load starts before the first one ends.
+			}
+			return nil
+		}))
+		engine := mustOpenEngine(t, testDirectory, Options{FileSystem: uncompactedFileSystem{fileSystem, t.Context().Done()}, MemoryBytes: 1 << 20})
+		for round := range base.GroupID(8) { // The second file of a group stays above the bottom level.
+			requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, round%4), 0, keyCount, nil), engine.Flush()))
+		}
+		snapshot, files := acquireFileSet(engine)
+		defer snapshot.release()
+		defer files.Release()
+		synctest.Wait()
+		isSlow.Store(true)
+		for id := range base.GroupID(4) {
+			go files.Get(mustOpenGroup(t, engine, id).space.encodeKey(sectionRecords, formatKey(7)))
+		}
+		time.Sleep(5 * time.Second)
+		isSlow.Store(false)
+		if filterBytes := engine.files.GetFilterBytes(); filterBytes == 0 || filterBytes > 3*keyCount {
+			t.Errorf("filters take %d bytes, expected those of one or two files", filterBytes)
+		}
+	})
 }
 
 func TestFrequentDiscardsAreDeferredButNotLost(t *testing.T) {

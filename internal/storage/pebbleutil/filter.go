@@ -178,9 +178,23 @@ func (f *sstableFile) loadFilter(class keyClass) {
 		return // The scrub reports a damaged filter.
 	}
 	filter := &f.filters[class]
+	if !f.tryAddFilterBytes(class, len(part.data)) {
+		filter.isClaimed.Store(false)
+		return
+	}
 	filter.release = f.cache.options.Cache.Reserve(len(part.data))
-	f.cache.filterBytes.Add(int64(len(part.data)))
 	filter.part.Store(part)
+}
+
+// tryAddFilterBytes counts a loaded part, unless concurrent loads have reached the limit since it was requested.
+func (f *sstableFile) tryAddFilterBytes(class keyClass, byteCount int) bool {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	if !f.hasFilterMemory(class) {
+		return false
+	}
+	f.cache.filterBytes.Add(int64(byteCount))
+	return true
 }
 
 func (f *sstableFile) releaseFilters() {

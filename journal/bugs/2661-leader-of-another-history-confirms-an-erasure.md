@@ -14,13 +14,18 @@ and [bug 2511](2511-removed-nodes-erase-the-last-replicas-on-volume-snapshots.md
 - Any other member may be a later copy of a running cluster, which must not exit. It dumps the replica to `damaged/` before it erases it.
 - A removed node keeps its data. It sends its entries with `cluster.check_hand_over`, which no release has yet.
 
+A leader cannot compare the entry if it runs release 0.3.0, or has forgotten the term at that index, which takes a compaction, and either 64 later terms or a restart before cluster version 5.
+Ordinary moves meet such leaders too, so the replica's serial decides (`system.MayPrecedeStartFromCopies`). A start from copies skips 4,096 serials of each shard. If the serial is at least 2,048 below the
+shard's last one, or above it, a member dumps the replica and does not exit, and a removed node keeps its data. The rule needs no stored state, so it holds across restarts.
+
 Quarantined state has no readable entry to compare, and a removed node may not have logged its last commit. Both now stay if the topology version shows a start from copies since their own.
 
 **Tests.** membership `TestResumedPeerKeepsTheLostWritesOfAShardThatItReceivedLater`, `TestCopiedPeerSavesTheLostWritesOfAShardThatItReceivedLater` and
-`TestPeerThatIsRemovedAfterARollbackKeepsItsLostWrites`; multiraft `TestComparisonWithTheTermEndsOfALeader`; reconcile `TestQuarantinedStateOfARecoveredShardMayBeTheLastCopy`.
+`TestPeerThatIsRemovedAfterARollbackKeepsItsLostWrites`; multiraft `TestComparisonWithTheTermEndsOfALeader` and `TestLeaderThatHasForgottenATermConfirmsNoEntry`;
+reconcile `TestUnknownTermConfirmsAnErasureOnlyWithoutAStartFromCopies` and `TestQuarantinedStateOfARecoveredShardMayBeTheLastCopy`.
 
 **Cost.** One more call for each move. A start from copies that span moves can leave dumps. State that was quarantined before or during a start from copies stays until the operator deletes it.
+In a cluster that has ever started from copies, a replica from before that start also leaves a dump after an ordinary move if its leader cannot compare the entry, and a removed node then keeps its data.
 
-**Not covered.** A leader of release 0.3.0 lists no term ends. A leader also passes if it has forgotten the term at the entry's index, which takes a compaction,
-and either 64 later terms or a restart before cluster version 5. Saving the replica in those cases would leave a dump after ordinary moves.
-multiraft `TestKnownIssueLeaderThatHasForgottenATermConfirmsAnErasure` shows both ways to forget the term. Neither was tried on real processes.
+**Not covered.** A coordinator of release 0.3.0 skips no serials. Once it has assigned the serial of the absent replica, or has moved a replica that the copies list, nothing distinguishes that replica
+from the source of an ordinary move. reconcile `TestKnownIssueUnknownTermConfirmsAnErasureAfterARollbackOfRelease030` shows it. The same holds if no copied disk coordinates first after the rollback.

@@ -37,7 +37,7 @@ func (r *Reconciler) handleHandOverCheck(ctx context.Context, from base.NodeID, 
 	defer r.handOverMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, identity.HandOverCheckTimeout)
 	defer cancel()
-	confirmed, isDiverged := r.listGroupsWithLeader(ctx, current, slices.Collect(maps.Keys(request.Replicas)), request.LastCommitted)
+	confirmed, isDiverged := r.listGroupsWithLeader(ctx, current, slices.Collect(maps.Keys(request.Replicas)), request)
 	// A recovery during the calls may have created one of the leaders.
 	return identity.HandOverResponse{ConfirmedGroups: confirmed, IsReplaced: isDiverged || isHandOverReplaced(r.GetTopology(), from, request)}, nil
 }
@@ -53,14 +53,14 @@ func isHandOverReplaced(current *topology.Topology, node base.NodeID, request id
 }
 
 // listGroupsWithLeader returns those of groups whose leader confirms an intact replica, and has the group's element of
-// committed, if there is one. isDiverged is set if a leader has replaced such an entry.
-func (r *Reconciler) listGroupsWithLeader(ctx context.Context, current *topology.Topology, groups []base.GroupID, committed []multiraft.EntryID) (confirmed []base.GroupID, isDiverged bool) {
+// request.LastCommitted, if there is one. isDiverged is set if a leader may have replaced such an entry.
+func (r *Reconciler) listGroupsWithLeader(ctx context.Context, current *topology.Topology, groups []base.GroupID, request identity.HandOverRequest) (confirmed []base.GroupID, isDiverged bool) {
 	var checks errgroup.Group
 	checks.SetLimit(leaderCheckConcurrency)
 	errs := make([]error, len(groups))
 	for index, group := range groups {
 		checks.Go(func() error {
-			errs[index] = r.checkLeader(ctx, current, group, committed)
+			errs[index] = r.checkLeader(ctx, current, group, request.Replicas[group], request.LastCommitted)
 			return nil
 		})
 	}
@@ -70,12 +70,13 @@ func (r *Reconciler) listGroupsWithLeader(ctx context.Context, current *topology
 			confirmed = append(confirmed, group)
 		}
 	}
-	return confirmed, errors.Is(errors.Join(errs...), multiraft.ErrDiverged)
+	err := errors.Join(errs...)
+	return confirmed, errors.Is(err, multiraft.ErrDiverged) || errors.Is(err, multiraft.ErrTermUnknown)
 }
 
-// checkLeader returns nil if a leader of group confirms an intact replica. If committed has an entry of group, it
-// returns the result of multiraft.Host.CheckLeaderHistory instead.
-func (r *Reconciler) checkLeader(ctx context.Context, current *topology.Topology, group base.GroupID, committed []multiraft.EntryID) error {
+// checkLeader returns nil if a leader of group confirms an intact replica. If committed has an entry of group, which is
+// that of replica, it returns the result of multiraft.Host.CheckLeaderHistory and filterHistoryError instead.
+func (r *Reconciler) checkLeader(ctx context.Context, current *topology.Topology, group base.GroupID, replica base.ReplicaID, committed []multiraft.EntryID) error {
 	if !current.HasGroup(group) {
 		return errNoLeader
 	}
@@ -95,5 +96,14 @@ func (r *Reconciler) checkLeader(ctx context.Context, current *topology.Topology
 	}
 	ctx, cancel := context.WithTimeout(ctx, system.CallTimeout)
 	defer cancel()
-	return r.Host.CheckLeaderHistory(ctx, leader, committed[index])
+	return filterHistoryError(r.Host.CheckLeaderHistory(ctx, leader, committed[index]), current.GetShard(group.Shard()), replica)
+}
+
+// filterHistoryError returns err, unless that is multiraft.ErrTermUnknown and shard shows no start from copies since the
+// creation of replica. Ordinary moves cause that error too, and must leave no dumps.
+func filterHistoryError(err error, shard *topology.Shard, replica base.ReplicaID) error {
+	if errors.Is(err, multiraft.ErrTermUnknown) && !system.MayPrecedeStartFromCopies(shard, replica) {
+		return nil
+	}
+	return err
 }

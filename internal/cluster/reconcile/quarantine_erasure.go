@@ -6,6 +6,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/identity"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
@@ -16,7 +17,7 @@ import (
 func (r *Reconciler) eraseAfterConfirmation(state datadir.QuarantinedState) {
 	startTime, hasWarned := time.Now(), false
 	for pending := listGroupIDs(r.GetTopology()); ; {
-		confirmed, _ := r.listGroupsWithLeader(r.Context, r.GetTopology(), pending, nil)
+		confirmed, _ := r.listGroupsWithLeader(r.Context, r.GetTopology(), pending, identity.HandOverRequest{})
 		pending = slices.DeleteFunc(pending, func(group base.GroupID) bool { return slices.Contains(confirmed, group) })
 		// A recovery during the calls may have created one of the leaders.
 		if mayHaveLastCopy(r.GetTopology(), state) {

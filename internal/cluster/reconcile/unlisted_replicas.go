@@ -34,7 +34,7 @@ type unlistedReplicas struct {
 	// isRedundant has an entry for each suspended replica, which is true once its group has continued without it.
 	isRedundant map[unlistedReplica]bool
 	changes     syncutil.Notifier
-	// diverged has the replicas with committed entries that their leaders lack.
+	// diverged has the replicas with committed entries that their leaders may lack.
 	diverged []unlistedReplica
 }
 
@@ -123,15 +123,16 @@ func (r *Reconciler) waitForLeader(replica unlistedReplica) {
 	}
 }
 
-// prepareErasure reports whether the group of replica has a leader. If that lacks writes of replica, it stops the node, or has saveLastCopy dump them.
+// prepareErasure reports whether the group of replica has a leader. If that may lack writes of replica, it stops the node, or has saveLastCopy dump them.
 func (r *Reconciler) prepareErasure(replica unlistedReplica) bool {
 	log, _ := r.Host.DescribeLog(replica.group)
 	var committed []multiraft.EntryID
 	if replica.group != base.SystemGroup {
 		committed = r.Host.ListLastCommitted()
 	}
-	err := r.checkLeader(r.Context, r.GetTopology(), replica.group, committed)
+	err := r.checkLeader(r.Context, r.GetTopology(), replica.group, replica.id, committed)
 	switch {
+	case errors.Is(err, multiraft.ErrTermUnknown): // That proves no divergence, so the node must not stop.
 	case !errors.Is(err, multiraft.ErrDiverged):
 		return err == nil
 	case !log.LastContactTime.IsZero() && !r.HasCopiedDisk.Load():

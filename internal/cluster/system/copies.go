@@ -1,6 +1,7 @@
 package system
 
 import (
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
@@ -40,4 +41,10 @@ func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *to
 // SpansStartFromCopies reports whether supersedeLaterCopies may have run between the topologies of earlierVersion and laterVersion.
 func SpansStartFromCopies(earlierVersion, laterVersion uint64) bool {
 	return laterVersion >= earlierVersion+copyVersionGap
+}
+
+// MayPrecedeStartFromCopies reports whether replica of shard may have existed before a start from copies. Its serial is then
+// unassigned, or lies before or in the first half of a range that such a start has skipped.
+func MayPrecedeStartFromCopies(shard *topology.Shard, replica base.ReplicaID) bool {
+	return replica.Serial() > shard.LastSerial || shard.LastSerial-replica.Serial() >= CopySerialGap/2
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // checkLostEntry rolls all replicas back to before a committed entry. They then compact their logs, and restart restartCount
@@ -56,7 +55,7 @@ func checkLostEntry(t *testing.T, version base.ClusterVersion, restartCount int)
 	return host.CheckLeaderHistory(t.Context(), leader.id, lostEntry)
 }
 
-func TestKnownIssueLeaderThatHasForgottenATermConfirmsAnErasure(t *testing.T) {
+func TestLeaderThatHasForgottenATermConfirmsNoEntry(t *testing.T) {
 	for name, test := range map[string]struct {
 		version base.ClusterVersion
 		// The leader detects the loss after safeRestartCount restarts, and not after restartCount.
@@ -69,13 +68,9 @@ func TestKnownIssueLeaderThatHasForgottenATermConfirmsAnErasure(t *testing.T) {
 			if err := checkLostEntry(t, test.version, test.safeRestartCount); !errors.Is(err, ErrDiverged) {
 				t.Fatalf("error after %d restarts = %v, expected ErrDiverged", test.safeRestartCount, err)
 			}
-			violation := checkLostEntry(t, test.version, test.restartCount)
-			if violation == nil {
-				violation = errors.New("the leader has confirmed a committed entry that it lacks")
-			} else if errors.Is(violation, ErrDiverged) {
-				violation = nil
+			if err := checkLostEntry(t, test.version, test.restartCount); !errors.Is(err, ErrTermUnknown) {
+				t.Errorf("error after %d restarts = %v, expected ErrTermUnknown", test.restartCount, err)
 			}
-			testkit.ExpectFailure(t, violation, "^the leader has confirmed a committed entry that it lacks$")
 		})
 	}
 }

@@ -10,17 +10,20 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
+// ErrTermUnknown means that a leader has forgotten the term at the index of an entry, or runs release 0.3.0.
+var ErrTermUnknown = errors.New("the leader cannot tell whether it has the entry")
+
 var errEntryNotApplied = errors.New("the leader has not applied the entry yet")
 
-// CheckLeaderHistory returns ErrDiverged if leader, which has been serving since the commit of entry, lacks it. Any
-// other error means that the call must be repeated. A leader that has forgotten the term of entry, or runs release 0.3.0, passes.
+// CheckLeaderHistory returns ErrDiverged if leader, which has been serving since the commit of entry, lacks it, and
+// ErrTermUnknown if it cannot tell. Any other error means that the call must be repeated.
 func (h *Host) CheckLeaderHistory(ctx context.Context, leader base.NodeID, entry EntryID) error {
 	if leader == h.config.Node {
 		return compareWithTermEnds(entry, h.ListTermEnds(entry.Group))
 	}
 	ends, err := termEndsMethod.Call(ctx, h.config.Transport, leader, entry.Group)
 	if errors.Is(err, transport.ErrNoHandler) {
-		return nil
+		return ErrTermUnknown
 	} else if err != nil {
 		return err
 	}
@@ -37,7 +40,7 @@ func compareWithTermEnds(entry EntryID, ends []base.TermEnd) error {
 	case len(ends) == 0 || ends[len(ends)-1].Term == entry.Term:
 		return errEntryNotApplied
 	case entry.Term < ends[0].Term && entry.Index < ends[0].Index:
-		return nil
+		return ErrTermUnknown
 	}
 	return fmt.Errorf("%s has term %d at index %d here, and its leader lacks that entry: %w", entry.Group, entry.Term, entry.Index, ErrDiverged)
 }

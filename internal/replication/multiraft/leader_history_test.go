@@ -16,7 +16,7 @@ func TestComparisonWithTheTermEndsOfALeader(t *testing.T) {
 		"empty replica":                       {0, 0, nil},
 		"end of an earlier term":              {200, 7, nil},
 		"entry of the current term":           {250, 900, nil},
-		"forgotten term":                      {50, 4, nil},
+		"forgotten term":                      {50, 4, ErrTermUnknown},
 		"entry that the leader has to apply":  {301, 900, errEntryNotApplied},
 		"entry after the end of its term":     {201, 7, ErrDiverged},
 		"entry beyond the log":                {400, 7, ErrDiverged},
@@ -35,8 +35,8 @@ func TestComparisonWithTheTermEndsOfALeader(t *testing.T) {
 
 func TestTermEndWithoutATermIsNoEvidenceOfDivergence(t *testing.T) {
 	entry := EntryID{Group: testGroup, Index: 50, Term: 4}
-	if err := compareWithTermEnds(entry, []base.TermEnd{{Index: 80}, {Term: 5, Index: 100}}); err != nil {
-		t.Errorf("after an interrupted truncation: error = %v, expected none", err)
+	if err := compareWithTermEnds(entry, []base.TermEnd{{Index: 80}, {Term: 5, Index: 100}}); !errors.Is(err, ErrTermUnknown) {
+		t.Errorf("after an interrupted truncation: error = %v, expected %v", err, ErrTermUnknown)
 	}
 	if err := compareWithTermEnds(entry, []base.TermEnd{{}}); !errors.Is(err, errEntryNotApplied) {
 		t.Errorf("with an empty replica on the leader: error = %v, expected %v", err, errEntryNotApplied)

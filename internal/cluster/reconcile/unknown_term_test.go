@@ -1,0 +1,49 @@
+package reconcile
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+func TestUnknownTermConfirmsAnErasureOnlyWithoutAStartFromCopies(t *testing.T) {
+	// The copies have serials up to 3.
+	const afterCopies = 3 + system.CopySerialGap
+	for name, test := range map[string]struct {
+		serial, lastSerial uint32
+		expected           error
+	}{
+		"ordinary move":                      {1, 4, nil},
+		"reverted move":                      {4, 4, nil},
+		"hundreds of ordinary moves":         {1, 900, nil},
+		"replica from after the start":       {afterCopies + 1, afterCopies + 2, nil},
+		"replica that the copies list":       {1, afterCopies + 1, multiraft.ErrTermUnknown},
+		"replica from after the copies":      {4, afterCopies, multiraft.ErrTermUnknown},
+		"hundreds of moves after the copies": {900, afterCopies, multiraft.ErrTermUnknown},
+		"coordinator of release 0.3.0":       {4, 3, multiraft.ErrTermUnknown},
+	} {
+		shard, replica := &topology.Shard{LastSerial: test.lastSerial}, base.NewReplicaID(test.serial, 5)
+		if err := filterHistoryError(multiraft.ErrTermUnknown, shard, replica); !errors.Is(err, test.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
+		}
+		for _, expected := range [...]error{nil, multiraft.ErrDiverged, errNoLeader} {
+			if err := filterHistoryError(expected, shard, replica); !errors.Is(err, expected) {
+				t.Errorf("%s: error = %v, expected the unchanged %v", name, err, expected)
+			}
+		}
+	}
+}
+
+// A coordinator of release 0.3.0 skips no serials, and so gives that of the absent replica to the receiver of its next move.
+func TestKnownIssueUnknownTermConfirmsAnErasureAfterARollbackOfRelease030(t *testing.T) {
+	var violation error
+	if filterHistoryError(multiraft.ErrTermUnknown, &topology.Shard{LastSerial: 4}, base.NewReplicaID(4, 5)) == nil {
+		violation = errors.New("the replica is erased without a dump")
+	}
+	testkit.ExpectFailure(t, violation, "^the replica is erased without a dump$")
+}

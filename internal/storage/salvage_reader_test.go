@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // A block has at most salvageBlockKeyCount of the values of salvageValueBytes.
@@ -30,7 +29,10 @@ type salvageModel struct {
 }
 
 // writeKeys sets every stride-th key below end, except that it deletes every fifth of those.
-func (m salvageModel) writeKeys(end, stride int) {
+func (m salvageModel) writeKeys(end, stride int) { m.writePaddedKeys(end, stride, 0) }
+
+// writePaddedKeys is writeKeys for values that start with paddingBytes zeros.
+func (m salvageModel) writePaddedKeys(end, stride, paddingBytes int) {
 	batch, index := m.group.NewBatch(), m.group.GetApplied().Index+1
 	random, value := rand.NewChaCha8([32]byte{byte(index)}), make([]byte, salvageValueBytes)
 	for number := 0; number < end; number += stride {
@@ -38,7 +40,7 @@ func (m salvageModel) writeKeys(end, stride int) {
 			batch.Delete(key)
 			delete(m.values, string(key))
 		} else {
-			_, _ = random.Read(value) // It never fails.
+			_, _ = random.Read(value[paddingBytes:]) // It never fails.
 			batch.Set(key, value)
 			m.values[string(key)] = string(value)
 		}
@@ -197,26 +199,111 @@ func TestLinkedTablesHaveTheKeysThatAReadErrorHasHidden(t *testing.T) {
 	requireNoError(t, reader.Damage)
 }
 
-func TestKnownIssueSalvageEndsAtADamagedBlockOfATableWithoutAnIndex(t *testing.T) {
+func TestSalvageContinuesAfterADamagedBlockOfATableWithoutAnIndex(t *testing.T) {
 	t.Parallel()
-	model := salvageModel{t, mustOpenGroup(t, mustOpenEngine(t, t.TempDir(), Options{}), 1), map[string]string{}}
-	model.writeKeys(600, 1)
-	requireNoError(t, model.group.engine.Flush())
+	// Pebble compresses only the blocks with padded values.
+	for _, paddingBytes := range [...]int{0, salvageValueBytes / 2} {
+		model := salvageModel{t, mustOpenGroup(t, mustOpenEngine(t, t.TempDir(), Options{}), 1), map[string]string{}}
+		model.writePaddedKeys(600, 1, paddingBytes)
+		requireNoError(t, model.group.engine.Flush())
+		directory := model.linkTables()
+		requireNoError(t, model.group.engine.Close())
+		path := listFiles(directory, "*.sst")[0]
+		contents, err := os.ReadFile(path)
+		requireNoError(t, err)
+		flipBit(t, path, len(contents)-1)
+		for count, offset := range [...]int{len(contents) / 2, len(contents) / 4, 0} {
+			flipBit(t, path, offset)
+			limit := (count + 1) * salvageBlockKeyCount
+			if lostCount, _ := model.compareScan(mustOpenLinkedTables(t, directory), "footer and data blocks"); lostCount == 0 || lostCount > limit {
+				t.Errorf("padding of %d bytes: %d keys are lost, expected 1 to %d", paddingBytes, lostCount, limit)
+			}
+		}
+		requireNoError(t, os.WriteFile(path, contents[:len(contents)-1], 0o600))
+		const pageBytes = 4 << 10
+		pageStart := int64(len(contents) / 2 / pageBytes * pageBytes)
+		reader, err := OpenLinkedTables(unreadableRangeFileSystem{vfs.Default, pageStart, pageStart + pageBytes}, directory)
+		requireNoError(t, err)
+		if lostCount, _ := model.compareScan(reader, "footer and EIO"); lostCount == 0 || lostCount > 3*salvageBlockKeyCount || !errors.Is(reader.Damage, syscall.EIO) {
+			t.Errorf("padding of %d bytes: %d keys are lost with Damage %v, expected 1 to %d with EIO", paddingBytes, lostCount, reader.Damage, 3*salvageBlockKeyCount)
+		}
+	}
+}
+
+// unreadableRangeFileSystem ends each positional read of an sstable with EIO at the bytes in [start, end).
+type unreadableRangeFileSystem struct {
+	vfs.FS
+	start, end int64
+}
+
+func (s unreadableRangeFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.Open(path, options...)
+	if err != nil || !isSSTable(path) {
+		return file, err
+	}
+	return unreadableRangeFile{file, s.start, s.end}, nil
+}
+
+type unreadableRangeFile struct {
+	vfs.File
+	start, end int64
+}
+
+func (f unreadableRangeFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if offset < f.end && offset+int64(count) > f.start {
+		return int(max(f.start-offset, 0)), syscall.EIO
+	}
+	return count, err
+}
+
+func TestSalvageMarksOlderValuesAfterADamagedBlockOfATableWithoutAnIndex(t *testing.T) {
+	t.Parallel()
+	model := createSalvageModel(t, 600, Options{})
 	directory := model.linkTables()
 	requireNoError(t, model.group.engine.Close())
 	for _, path := range listFiles(directory, "*.sst") {
-		info, err := os.Stat(path)
+		contents, err := os.ReadFile(path)
 		requireNoError(t, err)
-		flipBit(t, path, int(info.Size()/2))
-		flipBit(t, path, int(info.Size()-1))
+		flipBit(t, path, len(contents)-1)
+		for offset := 0; offset < len(contents)-1; offset += len(contents)/7 + 1 {
+			flipBit(t, path, offset)
+			description := fmt.Sprintf("footer and offset %d of %d in %s", offset, len(contents), path)
+			if lostCount, _ := model.compareScan(mustOpenLinkedTables(t, directory), description); lostCount > salvageBlockKeyCount {
+				t.Errorf("%s: %d keys are lost, expected only those of one data block", description, lostCount)
+			}
+			flipBit(t, path, offset)
+		}
+		flipBit(t, path, len(contents)-1)
 	}
-	var violation error
-	if lostCount, _ := model.compareScan(mustOpenLinkedTables(t, directory), "footer and data block"); lostCount > 300+salvageBlockKeyCount {
-		t.Fatalf("%d of 600 keys are lost, expected none before the damaged block", lostCount)
-	} else if lostCount > salvageBlockKeyCount {
-		violation = fmt.Errorf("%d keys are lost from the damaged block on", lostCount)
+}
+
+func TestSalvageMarksTheKeysOfABlockInsideADamagedValue(t *testing.T) {
+	t.Parallel()
+	createTable := func(write func(salvageModel)) (model salvageModel, path string, contents []byte) {
+		model = salvageModel{t, mustOpenGroup(t, mustOpenEngine(t, t.TempDir(), Options{}), 1), map[string]string{}}
+		write(model)
+		requireNoError(t, model.group.engine.Flush())
+		path = listFiles(model.linkTables(), "*.sst")[0]
+		requireNoError(t, model.group.engine.Close())
+		contents, err := os.ReadFile(path)
+		requireNoError(t, err)
+		return model, path, contents
 	}
-	testkit.ExpectFailure(t, violation, "from the damaged block on")
+	_, _, innerTable := createTable(func(model salvageModel) { model.writeKeys(60, 1) })
+	model, path, contents := createTable(func(model salvageModel) {
+		batch := model.group.NewBatch()
+		for key, value := range map[string]string{string(formatKey(0)): string(innerTable), string(formatKey(100)): "last"} {
+			batch.Set([]byte(key), []byte(value))
+			model.values[key] = value
+		}
+		requireNoError(t, batch.Commit(Applied{Index: 1, Term: 1}))
+	})
+	flipBit(t, path, 0)
+	flipBit(t, path, len(contents)-1)
+	if lostCount, uncertainCount := model.compareScan(mustOpenLinkedTables(t, filepath.Dir(path)), "table in a value"); lostCount > 2 || uncertainCount < 60 {
+		t.Errorf("%d keys are lost and %d uncertain, expected at most 2 and at least 60", lostCount, uncertainCount)
+	}
 }
 
 func TestOnlyADamagedDataBlockIsAGap(t *testing.T) {

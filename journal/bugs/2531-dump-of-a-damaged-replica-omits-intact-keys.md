@@ -10,6 +10,8 @@ Each slot read the bad block again, and Pebble then searches it for the flipped 
 
 **Fix.** `storage.SalvageReader` reads each table by itself, in one pass, and continues after a bad block at the separator of its index entry. If the footer, the properties or an index block
 is bad, it finds the data blocks by their checksums. It merges the tables in the order of their levels. A value gets `is_uncertain` if a bad block of a newer table spans its key and that table's filter does not exclude it.
+After a bad data block of such a table, it searches for the header of the next one, plain or as Snappy's first literal, and confirms it by its checksum (`pebbleutil/salvage_search.go`). It skips an unreadable page.
+A value in the bad block can itself contain a block, so each key that follows gets `is_uncertain`, deletions there are ignored, and the older values in that range stay marked.
 The replay of the log reads through the same reader, skips a command that contradicts the incomplete state, and from its first damaged read on marks each key that a command names, reads or writes.
 Marking only the writes of the command with that read was not enough: under the payment workload, 7 of 8,228 keys had wrong balances without a mark, because the outcome of a vote carries over to later commands.
 
@@ -19,10 +21,9 @@ After any damage, the replica's tables are linked beside the dump before the era
 
 **Cost.** The erasure of a damaged replica frees no space until the operator deletes the linked tables. With a bad footer, the file is read twice.
 
-**Limits.** A table with both a bad index and a bad data block is dumped only up to that data block. Its file stays, and the older values in that range are marked.
-`TestKnownIssueSalvageEndsAtADamagedBlockOfATableWithoutAnIndex` shows it. No fix was attempted: a block has no start marker, so the next one takes a search over both of its ends with a 32-bit checksum.
+**Limits.** Each failed block can cost a pass over the file, so the search ends after 64 of them in one table. Its file stays, and the older values in the remaining range are marked.
 Bugs [2690](2690-dump-drops-the-log-after-an-unreadable-entry.md) and [2691](2691-dump-does-not-mark-the-keys-of-a-lost-vote.md) cover a damaged log and a damaged vote.
 
 **Tests.** On real processes, `TestDumpHasTheIntactKeysBehindASparseDamagedBlock` and `TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks`. In storage, `TestSalvageLosesOnlyTheKeysOfDamagedDataBlocks`, which flips bits throughout
-real tables, the other tests of its file, and `TestKeptGenerationHasAGroupWhoseStoredDescriptorIsUnreadable`. They replace two tests on models of the removed scan.
+real tables, `TestSalvageContinuesAfterADamagedBlockOfATableWithoutAnIndex`, the other tests of its file, and `TestKeptGenerationHasAGroupWhoseStoredDescriptorIsUnreadable`. They replace two tests on models of the removed scan.
 `TestRecoverySavesTheKeysOfADamagedSurvivor` expected the damaged key to be absent. It now expects that key to have `is_uncertain` if it is present.

@@ -34,6 +34,8 @@ type salvageCursor struct {
 	// The keys below rebuiltEnd are located by a rebuiltIndex. rebuiltVersions has the rest of the current one of its blocks.
 	rebuiltEnd      []byte
 	rebuiltVersions []keyVersion
+	// isAfterDamage is that of the current block. All keys from the first such block to rebuiltEnd count as a gap.
+	isAfterDamage bool
 	// filter is read at the first damage. It is nil if it is absent or unreadable.
 	filter       []byte
 	filterPolicy pebble.FilterPolicy
@@ -102,7 +104,7 @@ func (c *salvageCursor) moveToKey(seekKey []byte) (hasKey bool, err error) {
 			if hasKey, err = c.readRebuiltVersion(seekKey); hasKey || err != nil {
 				return hasKey, err
 			}
-			seekKey, c.rebuiltEnd, c.rebuiltVersions = c.rebuiltEnd, nil, nil
+			seekKey, c.rebuiltEnd, c.rebuiltVersions, c.isAfterDamage = c.rebuiltEnd, nil, nil, false
 		}
 		if bytes.Compare(seekKey, c.table.Upper) >= 0 {
 			return false, nil
@@ -163,6 +165,10 @@ func (c *salvageCursor) loadRebuiltVersions(seekKey []byte) (err error) {
 	}
 	first, _ := slices.BinarySearchFunc(index.blocks, seekKey, func(located locatedBlock, key []byte) int { return bytes.Compare(located.lastKey, key) })
 	for _, located := range index.blocks[first:] {
+		if located.isAfterDamage && !c.isAfterDamage {
+			c.isAfterDamage = true
+			c.addGap(seekKey, c.rebuiltEnd)
+		}
 		versions, _, err := located.readVersions(c.getFile())
 		if err == nil {
 			c.rebuiltVersions = slices.DeleteFunc(versions, func(version keyVersion) bool { return bytes.Compare(version.key.UserKey, seekKey) < 0 })
@@ -182,7 +188,11 @@ func (c *salvageCursor) loadRebuiltVersions(seekKey []byte) (err error) {
 func (c *salvageCursor) setVersion(version keyVersion) {
 	memory.WaitForCollection(int64(len(version.value)))
 	c.key, c.value, c.sequenceNumber = append(c.key[:0], version.key.UserKey...), version.value, version.key.SeqNum()
-	c.isTombstone = version.key.Kind() != pebble.InternalKeyKindSet && version.key.Kind() != pebble.InternalKeyKindSetWithDelete
+	c.isTombstone = isDeletion(version.key)
+}
+
+func isDeletion(key pebble.InternalKey) bool {
+	return key.Kind() != pebble.InternalKeyKindSet && key.Kind() != pebble.InternalKeyKindSetWithDelete
 }
 
 func (c *salvageCursor) readVersion(seekKey []byte) (hasKey bool, err error) {

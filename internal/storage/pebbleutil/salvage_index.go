@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -24,7 +26,7 @@ var dataKeySchema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16)
 // from the start of the file, and each ends with its checksum.
 type rebuiltIndex struct {
 	blocks []locatedBlock
-	// isComplete means that an intact block of another kind follows the last one.
+	// isComplete means that no block was skipped, and that an intact block of another kind follows the last one.
 	isComplete bool
 }
 
@@ -32,6 +34,8 @@ type locatedBlock struct {
 	// byteCount includes the trailer.
 	offset, byteCount int64
 	lastKey           []byte
+	// isAfterDamage means that findBlockStart has led to the block, which may thus be part of a value in a damaged one.
+	isAfterDamage bool
 }
 
 // keyVersion is one entry of a data block.
@@ -40,30 +44,50 @@ type keyVersion struct {
 	value []byte
 }
 
-// rebuildIndex returns the data blocks before the first damaged one, also with an error.
-func rebuildIndex(file reopenedFile) (index rebuiltIndex, err error) {
+// rebuildIndex returns the intact data blocks, also with an error. EIO takes precedence among damage.
+func rebuildIndex(file reopenedFile) (index rebuiltIndex, damage error) {
 	opened, err := file.fileSystem.Open(file.path)
 	if err != nil {
 		return index, err
 	}
 	defer opened.Close()
-	for contents, offset := bufio.NewReader(opened), int64(0); ; {
-		located := locatedBlock{offset: offset}
-		if located.byteCount, err = measureBlock(contents); errors.Is(err, io.EOF) {
+	var lastKey []byte
+	for offset, failureCount := int64(0), 0; failureCount < maxSearchCount; {
+		located := locatedBlock{offset: offset, isAfterDamage: failureCount > 0}
+		var versions []keyVersion
+		isDataBlock := false
+		if located.byteCount, err = measureBlock(newReaderFrom(opened, offset)); err == nil {
+			versions, isDataBlock, err = located.readVersions(file)
+		}
+		switch {
+		case isDataBlock:
+			if offset += located.byteCount; len(versions) > 0 && bytes.Compare(versions[len(versions)-1].key.UserKey, lastKey) > 0 {
+				lastKey = versions[len(versions)-1].key.UserKey
+				located.lastKey = lastKey
+				index.blocks = append(index.blocks, located)
+			}
+			continue
+		case err == nil && failureCount == 0:
+			index.isComplete = true
 			return index, nil
+		case err == nil, errors.Is(err, io.EOF):
+		case !isDamage(err):
+			return index, err
+		case !errors.Is(damage, syscall.EIO):
+			damage = err
+		}
+		failureCount++
+		if offset, err = findBlockStart(opened, offset+1); errors.Is(err, io.EOF) {
+			break
 		} else if err != nil {
 			return index, err
 		}
-		versions, isDataBlock, err := located.readVersions(file)
-		if !isDataBlock {
-			index.isComplete = err == nil
-			return index, err
-		}
-		if offset += located.byteCount; len(versions) > 0 {
-			located.lastKey = versions[len(versions)-1].key.UserKey
-			index.blocks = append(index.blocks, located)
-		}
 	}
+	return index, damage
+}
+
+func newReaderFrom(file io.ReaderAt, offset int64) *bufio.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(file, offset, math.MaxInt64-offset), pageBytes)
 }
 
 // measureBlock consumes the shortest prefix of contents that ends with the checksum of its other bytes, and returns its length.
@@ -83,7 +107,8 @@ func measureBlock(contents *bufio.Reader) (byteCount int64, err error) {
 	}
 }
 
-// readVersions returns the newest version of each key whose newest version in the table is in the block.
+// readVersions returns the newest version of each key whose newest version in the table is in the block. With isAfterDamage, it omits
+// deletions, which would hide older values without a mark.
 func (b locatedBlock) readVersions(file reopenedFile) (versions []keyVersion, isDataBlock bool, err error) {
 	defer func() { // Four bytes of a value can equal the checksum of the bytes before them.
 		if cause := recover(); cause != nil {
@@ -112,6 +137,9 @@ func (b locatedBlock) readVersions(file reopenedFile) (versions []keyVersion, is
 		return nil, false, err
 	}
 	for version := iterator.First(); version != nil; version = iterator.Next() {
+		if b.isAfterDamage && isDeletion(version.K) {
+			continue
+		}
 		versions = append(versions, keyVersion{pebble.InternalKey{UserKey: bytes.Clone(version.K.UserKey), Trailer: version.K.Trailer}, version.InPlaceValue()})
 	}
 	return versions, true, nil

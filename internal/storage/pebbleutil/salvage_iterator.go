@@ -19,7 +19,8 @@ import (
 type SalvageIterator struct {
 	// Key and Value are valid until the next Advance.
 	Key, Value []byte
-	// IsUncertain means that a damaged block may have a newer version of Key, or its deletion.
+	// IsUncertain means that a damaged block may have a newer version of Key, or its deletion, or that a search
+	// has found the block of Key.
 	IsUncertain bool
 	// Damage is the cause of a read that was skipped. EIO takes precedence, because it may be transient.
 	Damage error
@@ -63,7 +64,7 @@ func (i *SalvageIterator) Advance() (hasKey bool, err error) {
 		if cursor.isOpen && !bytes.Equal(cursor.key, i.Key) {
 			i.Key = append(i.Key[:0], cursor.key...)
 			if !cursor.isTombstone && !i.isInDeletedRange(cursor) {
-				i.Value, i.IsUncertain = cursor.value, i.isInNewerGap(cursor)
+				i.Value, i.IsUncertain = cursor.value, i.isInNewerGap(cursor) || cursor.isAfterDamage
 				return true, nil
 			}
 		}
@@ -103,13 +104,17 @@ func (i *SalvageIterator) isInNewerGap(cursor *salvageCursor) bool {
 
 // recordDamage returns err, unless that is damage.
 func (i *SalvageIterator) recordDamage(err error) error {
-	if !pebble.IsCorruptionError(err) && !errors.Is(err, base.ErrCorrupt) && !errors.Is(err, syscall.EIO) {
+	if !isDamage(err) {
 		return err
 	}
 	if !errors.Is(i.Damage, syscall.EIO) {
 		i.Damage = err
 	}
 	return nil
+}
+
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, syscall.EIO)
 }
 
 // salvageHeap has the cursor with the least key at index 0, and among those the one of the newest table.

@@ -11,15 +11,18 @@ They served a stale read, and acknowledged a write that was then lost (3 of 3 ru
 It is the ordinary fence of a coordinator, with the accepted node as its author, so there is no new format. An earlier topology gets no lease from the repository, and its coordinator serves only while it reaches the author.
 An original that was stopped during the acceptance of its clone includes the author, and so leaves the fenced scope by itself. One that runs is not fenced.
 
+One silent node is enough if the repository has a fence, other than an abandonment, from the accepted topology version or a later one. `shard recover` publishes one before it makes a survivor
+the only voter of a shard. Without this rule, that survivor acknowledged a write after the other four nodes had been accepted and had stopped.
+
 **Rejected.** An abandonment would stop every such original until its own disks are accepted. The records of listed nodes cannot shorten the wait, because accepted nodes renew theirs too.
 
 **Cost.** Such an acceptance takes about 33 s longer. A node that shares no group with the disk and is no system voter is not asked, and counts as silent, so large clusters always pay that.
+A restore of lost shards, a move of the repository and another acceptance leave a fence too, so one silent node has the same costs after them, including those of [2750](2750-fence-of-silent-peers-costs-availability.md).
 If a silent node runs as the coordinator, or the repository fails, the disk waits for another acceptance. A stopped original refuses clients after its restart while the author's node is down or removed.
 
-**Not covered.** Fewer silent nodes than a shard's majority are not fenced, so that the loss of one node delays no acceptance. They can serve alone only if `shard recover` has left them a shard with fewer voters after the copies.
-identity `TestKnownIssueAcceptanceDoesNotFenceTheSilentSurvivorOfARecovery` shows the missing fence. Five real processes showed its effect: the survivor was frozen before its shard had a second voter,
-the other four were accepted and served, and after they stopped, the survivor acknowledged a write. That run takes a minute, so it is no test.
-In one run of three nodes, in which the recovery had re-formed the system group, its fence made the accepted nodes refuse clients instead.
+**Not covered.** `shard recover --ignore-repository` leaves no fence if the repository fails. Its silent survivor then looks like the loss of one node, which is to delay no acceptance.
+identity `TestKnownIssueAcceptanceDoesNotFenceTheSurvivorOfARecoveryWithoutTheRepository` shows the missing fence.
 
 **Tests.** membership `TestPeersThatMissedAnAcceptanceDoNotServe`; identity `TestAcceptedDiskFencesASilentMajorityOfAShard`, `TestAcceptedDiskDoesNotWaitForASilentMinority`,
+`TestAcceptanceFencesTheSilentSurvivorOfARecovery`, `TestAcceptanceWaitsForASurvivorOnlyIfANodeIsSilent`,
 `TestAcceptedPartialCloneDoesNotFenceItsRunningOriginal` and `TestSecondAcceptanceEndsTheWaitForALostRepositoryBesideSilentPeers`.

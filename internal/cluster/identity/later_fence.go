@@ -42,8 +42,8 @@ func (h laterHistory) isRequired() bool { return h.isDiskStore && h.hasLaterNode
 type laterFence struct {
 	*checker
 	accepted *topology.Topology
-	// hasSilentMajority is the result of start.hasSilentMajority.
-	hasSilentMajority bool
+	// hasSilentMajority starts as the result of start.hasSilentMajority. With hasSilentNode, listHistories sets it if a recovery may have followed accepted.
+	hasSilentMajority, hasSilentNode bool
 	// hasRecordedNodes is set if the records in the disk's own store name later nodes.
 	hasRecordedNodes bool
 	// hasRepository is set if that store has answered during this start.
@@ -118,6 +118,10 @@ func (f *laterFence) listHistories() (histories []laterHistory, err error) {
 	var successors []witness.Successor
 	if f.hasRepository && !f.hasClusterLeftScope() {
 		successors, err = diskStore.ListSuccessors(f.Context)
+		if err == nil && f.hasSilentNode && !f.hasSilentMajority {
+			// `shard recover` publishes a fence, and then makes one node the only voter of a shard.
+			f.hasSilentMajority, err = diskStore.HasFenceSince(f.Context, f.accepted.Version)
+		}
 	}
 	if err := f.classifyError(err); err != nil {
 		return nil, err

@@ -83,15 +83,19 @@ func (t *laterNodeTable) isLocalNode(node base.NodeID) bool {
 }
 
 // hasSilentMajority reports whether the nodes of current that have not answered are enough for the majority of a shard,
-// which may have moved to them after the state of the disk. A node that is no witness counts as silent.
+// which may have moved to them after the state of the disk.
 func (s *start) hasSilentMajority(current *topology.Topology) bool {
-	silentCount := 0
+	return s.countSilentNodes(current) > current.ReplicationFactor/2
+}
+
+// countSilentNodes also counts the nodes of current that are no witnesses.
+func (s *start) countSilentNodes(current *topology.Topology) (silentCount int) {
 	for _, node := range current.Nodes {
 		if node.ID != s.self && node.Mode != topology.ModeLost && !s.hasAnswered(node.ID) {
 			silentCount++
 		}
 	}
-	return silentCount > current.ReplicationFactor/2
+	return silentCount
 }
 
 // stopLaterNodes precedes the admission of a disk, and returns the zero value once no later node can serve. They are told to
@@ -119,7 +123,7 @@ func (c *checker) stopLaterNodes() wait {
 	needsFence := later.excludingVersion.Load() != 0 && (len(recorded) > 0 || c.start.isRecordRead[c.GetID()])
 	if needsFence {
 		fence := &laterFence{checker: c, accepted: current, hasRecordedNodes: len(recorded) > 0, hasRepository: c.start.isRecordRead[c.GetID()]}
-		fence.hasSilentMajority = c.start.hasSilentMajority(current)
+		fence.hasSilentMajority, fence.hasSilentNode = c.start.hasSilentMajority(current), c.start.countSilentNodes(current) > 0
 		later.fenceOnce.Do(func() { c.Routines.Go(fence.fenceLaterNodes) })
 	}
 	isFencing := needsFence && !later.hasFenceEnded.Load()

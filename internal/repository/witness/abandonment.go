@@ -52,6 +52,18 @@ func (s Store) ReadAbandonedVersion(ctx context.Context) (uint64, error) {
 	return version, err
 }
 
+// HasFenceSince reports whether a coordinator or an accepted disk has published a fence, other than an abandonment, at
+// topologyVersion or later. A damaged fence counts as one.
+func (s Store) HasFenceSince(ctx context.Context, topologyVersion uint64) (bool, error) {
+	stored, err := s.ReadValue(ctx, s.GetFenceName())
+	if errors.Is(err, base.ErrCorrupt) {
+		return true, nil
+	}
+	abandonedVersion, _ := stored.parseAbandonment()
+	// The versions of fences start with 20 digits, and so have the order of those numbers.
+	return abandonedVersion == 0 && stored.Version >= fmt.Sprintf("%020d", topologyVersion), err
+}
+
 // WriteAbandonment fences every topology below version that has nodes after lastNodeID. It keeps an abandonment above
 // diskVersion, because the accepted cluster may already run on a version between the two.
 func (s Store) WriteAbandonment(ctx context.Context, diskVersion, version uint64, lastNodeID base.NodeID) error {

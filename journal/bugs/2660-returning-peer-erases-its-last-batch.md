@@ -27,3 +27,8 @@ After a crash or a power loss no witness has lost a frame, and copies that start
   `TestKnownIssuePeerDiscardsItsLastWriteAfterARollbackToRecentCopies`
 
 Real processes have shown each case. The expected-failure tests are scripted clusters of multiraft, and `TestReturningPeerKeepsItsLastWriteAfterARollback` is their control.
+
+**Failed attempt.** A prototype on the scripted cluster saved the tail whenever a peer had committed a replacement in a term of a restart, without evidence of a rollback. It detected the case of recent copies.
+It also fired after an ordinary power loss of two voters, in which only the third had logged an unacknowledged write: both runs give the node the same tail, a replacement in such a term, and no lost frame.
+The rule would thus dump whole shards after an outage under load, and a failed dump would stop the start. In the other two cases no witness is asked before Raft replaces the tail,
+so only the term of the append is known, which is the same evidence. A fix needs a mark of the acceptance in the log or in Raft's messages, which is a change of format that was not tried.

@@ -39,7 +39,7 @@ func (c *cutFinder) selectSuccessor(ctx context.Context) (*series, error) {
 	if len(heirs) > 0 {
 		return c.selectOnly(heirs)
 	}
-	return nil, c.checkOtherWriters(ctx, later)
+	return nil, errors.Join(c.checkOtherWriters(ctx, later), c.checkFormerClusters(ctx))
 }
 
 func (c *cutFinder) isChild(s *series) bool {

@@ -60,11 +60,9 @@ func TestKnownIssueMoveWaitsForAReceiverThatReachesNoVoter(t *testing.T) {
 	testkit.ExpectFailure(t, violation, "^the move has neither ended nor chosen another receiver$")
 }
 
-// Topology.DeadLinks omits a link whose nodes share a group only through a departing replica.
-func TestKnownIssueMoveWaitsForADepartingLeaderWithADeadLinkToTheReceiver(t *testing.T) {
-	var violation error
+// The two nodes share a group only through the departing replica.
+func TestMoveEndsDespiteADeadLinkBetweenADepartingLeaderAndTheReceiver(t *testing.T) {
 	if isMoveStalled(t, 0, 1) {
-		violation = errors.New("the move has not ended, although the receiver reaches two voters that can lead")
+		t.Error("the move has not ended, although the receiver reaches two voters that can lead")
 	}
-	testkit.ExpectFailure(t, violation, "^the move has not ended, although the receiver reaches two voters that can lead$")
 }

@@ -40,15 +40,16 @@ func ExcludePartitionedNodes(editor *topology.Editor, deadLinks []topology.Link,
 	}
 }
 
-// listSharedLinks returns those of links whose nodes share a group.
+// listSharedLinks returns those of links whose nodes share a group. A departing replica counts, because it can lead.
 func listSharedLinks(current *topology.Topology, links []topology.Link) []topology.Link {
 	if len(links) == 0 {
 		return nil
 	}
 	isShared := make(map[topology.Link]bool)
 	for _, shard := range current.Groups {
-		for index, replica := range shard.Replicas {
-			for _, other := range shard.Replicas[:index] {
+		replicas := slices.Concat(shard.Replicas, shard.Departing)
+		for index, replica := range replicas {
+			for _, other := range replicas[:index] {
 				isShared[topology.NewLink(replica.Node(), other.Node())] = true
 			}
 		}

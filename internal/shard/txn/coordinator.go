@@ -31,8 +31,8 @@ type coordinator struct {
 	// jobList is in order of arrival, and includes finished jobs until the next tick.
 	jobList  []*Transaction
 	runnable []*Transaction
-	// unconfirmed has the jobs whose reply waits for a quorum check.
-	unconfirmed map[*Transaction]struct{}
+	// unconfirmed has the replies that wait for a quorum check, and delivered ones until the next tick.
+	unconfirmed []*unconfirmedReply
 	// queueReply takes the replies to the requests of a Service.
 	queueReply func(*Request, kv.Reply, error)
 
@@ -53,7 +53,7 @@ type coordinator struct {
 func newCoordinator(n *network) *coordinator {
 	return &coordinator{
 		network: n, followerAnswers: followerAnswers{}, jobsByID: map[uint64]*Transaction{}, undecidedSlots: map[base.Slot]bool{},
-		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{},
+		contended: contentionTable{}, silentShards: map[base.GroupID]bool{},
 	}
 }
 

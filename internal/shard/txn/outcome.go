@@ -223,14 +223,27 @@ func (c *coordinator) answerFromRecord(job *Transaction, refusal error) bool {
 		return false
 	}
 	// A deposed leader may still have the record of a transaction that a restore has undone.
-	c.unconfirmed[job] = struct{}{}
+	pending, reply := &unconfirmedReply{job, refusal}, formatRecordedReply(&recorded, job.digest)
+	c.unconfirmed = append(c.unconfirmed, pending)
 	c.ConfirmLeadership(job.group, term, func(err error) {
-		delete(c.unconfirmed, job)
 		if err != nil {
-			c.deliverReply(job, kv.Reply{}, refusal)
+			c.deliverUnconfirmed(pending, kv.Reply{}, refusal)
 		} else {
-			c.deliverReply(job, formatRecordedReply(&recorded, job.digest), nil)
+			c.deliverUnconfirmed(pending, reply, nil)
 		}
 	})
 	return true
+}
+
+// unconfirmedReply is a call of answerFromRecord. job is nil once it has its reply, after which it can be reused.
+type unconfirmedReply struct {
+	job     *Transaction
+	refusal error
+}
+
+func (c *coordinator) deliverUnconfirmed(pending *unconfirmedReply, reply kv.Reply, err error) {
+	if job := pending.job; job != nil {
+		pending.job = nil
+		c.deliverReply(job, reply, err)
+	}
 }

@@ -50,6 +50,7 @@ func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
 func (c *coordinator) tick() (isActive bool) {
 	hasRecentBarrier := len(c.jobList) > 0 && c.HasRecentBarrier()
 	clear(c.undecidedSlots)
+	c.tickUnconfirmed()
 	for _, job := range c.jobList {
 		switch job.phase {
 		case phaseQueued:
@@ -70,7 +71,17 @@ func (c *coordinator) tick() (isActive bool) {
 		clear(c.followerAnswers)
 		c.slowVoteTickCounts = [2]int32{0, c.slowVoteTickCounts[0]}
 	}
-	return len(c.jobList)+len(c.releaser.votes) > 0
+	return len(c.jobList)+len(c.releaser.votes)+len(c.unconfirmed) > 0
+}
+
+// tickUnconfirmed refuses the resends whose quorum check has outlasted multiraft.DecisionTimeout since their start.
+func (c *coordinator) tickUnconfirmed() {
+	for _, pending := range c.unconfirmed {
+		if pending.job != nil && c.hasRunFor(pending.job, multiraft.DecisionTimeout) {
+			c.deliverUnconfirmed(pending, kv.Reply{}, pending.refusal)
+		}
+	}
+	c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(pending *unconfirmedReply) bool { return pending.job == nil })
 }
 
 func (c *coordinator) hasRunFor(job *Transaction, duration time.Duration) bool {
@@ -252,7 +263,7 @@ func (c *coordinator) abandonJobs() {
 		}
 		c.answer(job, kv.Reply{}, multiraft.ErrUnknown)
 	}
-	for job := range c.unconfirmed {
-		c.deliverReply(job, kv.Reply{}, multiraft.ErrNotProposed)
+	for _, pending := range c.unconfirmed {
+		c.deliverUnconfirmed(pending, kv.Reply{}, multiraft.ErrNotProposed)
 	}
 }

@@ -181,6 +181,11 @@ func (s *SeriesReader) skipExpiredStatements(ctx context.Context, head Statement
 			return s.ReadCut(ctx)
 		}
 	}
+	if s.isBeforeMinGeneration() {
+		if next, isKnown, err := s.skipEarlierGenerations(ctx, head); isKnown || err != nil {
+			return next, err
+		}
+	}
 	snapshotIDs, _, err := s.repository.listSeries(ctx)
 	if err != nil {
 		return nil, err

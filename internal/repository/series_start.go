@@ -27,6 +27,9 @@ type SeriesStart struct {
 	// of the cluster's data when it left the last of them.
 	LastSnapshot string          `json:"last_snapshot,omitempty"`
 	Generation   base.Generation `json:"generation,omitempty"`
+	// ForeignRestores has an EventRestore for each cut of another cluster that the writer knew to have restored, oldest first.
+	// The history that has those events can be in another repository.
+	ForeignRestores []Event `json:"foreign_restores,omitempty"`
 }
 
 // Predecessor is a series that a cluster has left.

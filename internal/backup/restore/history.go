@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -16,6 +17,19 @@ func FindRestoredPlan(term Term, generation base.Generation) (Plan, error) {
 		}
 	}
 	return Plan{}, err
+}
+
+// ListForeignRestores returns an event for each restore in the history that has switched to a cut of another cluster, oldest first.
+func ListForeignRestores(term Term) (events []repository.Event, err error) {
+	state, err := (&Coordinator{term: term}).loadState()
+	for _, operation := range state.Operations {
+		hasSwitched := !operation.Request.DryRun && (operation.State == StateStarting || operation.State == StateComplete)
+		if hasSwitched && !(repository.Manifest{ID: operation.SnapshotID}).IsOfCluster(term.GetTopology().ClusterID) {
+			events = append(events, repository.Event{Kind: repository.EventRestore, Time: cmp.Or(operation.SwitchTime, operation.EndTime).UTC(),
+				Snapshot: operation.describeRecord().Source, Repository: operation.Repository, Generation: operation.Generation})
+		}
+	}
+	return events, err
 }
 
 // HasPartialMark is MayHavePartialTransactions, and also holds for a salvage copy that was restored at cluster version 2.

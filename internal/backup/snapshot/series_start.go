@@ -17,8 +17,12 @@ func (c *coordinator) recordSeriesStart(ctx context.Context, store *repository.R
 	if header.GetTarget() != action.Target {
 		return fmt.Errorf("the cluster has left series %s", action.Series)
 	}
+	restores, err := c.config.ListForeignRestores(c.system)
+	if err != nil {
+		return err
+	}
 	start := repository.SeriesStart{Series: action.Series, Time: action.Change.Time, Scope: header.Lineage.Scope, Predecessors: slices.Clone(header.Lineage.Predecessors),
-		LastSnapshot: header.Lineage.LastSnapshot, Generation: header.Lineage.Generation}
+		LastSnapshot: header.Lineage.LastSnapshot, Generation: header.Lineage.Generation, ForeignRestores: restores}
 	registers := c.system.Node.Witness.GetStore(c.system.GetTopology()).WithLocation(action.Repository).WithTimeout(catalog.CommitTimeout)
 	for index := range start.Predecessors {
 		predecessor := &start.Predecessors[index]

@@ -43,6 +43,8 @@ type Config struct {
 	// IsCopyMarked and IsRedoPending are IsSet and IsRedoPending of the node's recovery.CopyMarker.
 	IsCopyMarked  func() bool
 	IsRedoPending func(base.GroupID) bool
+	// ListForeignRestores returns repository.SeriesStart.ForeignRestores.
+	ListForeignRestores func(*cluster.Coordinator) ([]repository.Event, error)
 	// Memory holds the buffers of uploads and of the scrub.
 	Memory *memory.Account
 	Keys   repository.Options

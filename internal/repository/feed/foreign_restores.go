@@ -12,6 +12,7 @@ func getRestoredClusterID(restore repository.Event) string {
 }
 
 // listClusterRestores is listForeignRestores for all series of the cluster clusterID, in the order of their starts.
+// It includes the restores that only the start of a series records, because they preceded a change of repository.
 func (g seriesGraph) listClusterRestores(ctx context.Context, clusterID string) (all []repository.Event, err error) {
 	for _, s := range g {
 		if s.getClusterID() != clusterID {
@@ -21,7 +22,14 @@ func (g seriesGraph) listClusterRestores(ctx context.Context, clusterID string) 
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, restores...)
+		for _, restore := range slices.Concat(s.ForeignRestores, restores) {
+			isSame := func(known repository.Event) bool {
+				return known.Generation == restore.Generation && known.Snapshot == restore.Snapshot && known.Time.Equal(restore.Time)
+			}
+			if !slices.ContainsFunc(all, isSame) {
+				all = append(all, restore)
+			}
+		}
 	}
 	return all, nil
 }

@@ -22,6 +22,7 @@ After any damage, the replica's tables are linked beside the dump before the era
 **Cost.** The erasure of a damaged replica frees no space until the operator deletes the linked tables. With a bad footer, the file is read twice.
 
 **Limits.** Each failed block can cost a pass over the file, so the search ends after 64 of them in one table. Its file stays, and the older values in the remaining range are marked.
+`TestKnownIssueSalvageGivesUpATableWithoutAnIndexAfterManyDamagedBlocks` shows it.
 Bugs [2690](2690-dump-drops-the-log-after-an-unreadable-entry.md) and [2691](2691-dump-does-not-mark-the-keys-of-a-lost-vote.md) cover a damaged log and a damaged vote.
 
 **Tests.** On real processes, `TestDumpHasTheIntactKeysBehindASparseDamagedBlock` and `TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks`. In storage, `TestSalvageLosesOnlyTheKeysOfDamagedDataBlocks`, which flips bits throughout

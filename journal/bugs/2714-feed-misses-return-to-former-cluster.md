@@ -21,4 +21,4 @@ So does an A with later cuts that the feed cannot compare, as without its key. W
 The return repeats A's cuts after the restored one, and fails if one has expired. While B keeps running, the feed only warns, as it does for a standby.
 It also only warns if `--source-cluster` chooses a third cluster that has restored A: going through A would list production's payments in the feed of a renewed staging copy.
 
-**Tests.** feed `former_clusters_test.go`. In `TestFeedAsksAboutARepeatedRecovery`, the source's later cut now has no write: with one, it expected this bug.
+**Tests.** feed `former_clusters_test.go`. In `TestFeedAsksAboutARepeatedRecovery`, the source's later cut now has no write: with one, it expected this bug. `TestKnownIssueFeedOmitsAFormerClusterWhileItsOwnRuns` is expected to fail.

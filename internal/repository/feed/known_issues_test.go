@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // A new cluster leaves no trace in a repository that it cannot write to, or of which it has restored a copy.
@@ -41,4 +42,32 @@ func TestKnownIssueFeedTakesAnEarlierRestoreForADrill(t *testing.T) {
 		}
 	})
 	testkit.ExpectFailure(t, violation, `^the feed succeeded with the values "!c", warned = true$`)
+}
+
+// The records equal those of a staging copy beside its running source, whose cuts the feed must not list.
+func TestKnownIssueFeedOmitsAFormerClusterWhileItsOwnRuns(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(r testRepository) {
+		former, _, from := r.migrateCluster()
+		defer r.startCoordinator(0)()
+		r.publishValue(former, "c")
+		if values, warnings, err := r.runFeed(Options{From: from}); err == nil && values != "!c" {
+			violation = fmt.Errorf("the feed succeeded with the values %q, warned = %t", values, strings.Contains(warnings, "later writes"))
+		}
+	})
+	testkit.ExpectFailure(t, violation, `^the feed succeeded with the values "", warned = true$`)
+}
+
+// The start of a series lacks a restore that has left the coordinator's history.
+func TestKnownIssueFeedMissesAClusterThatMovedInWithoutARecordOfItsRestore(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(r testRepository) {
+		from, temporary := r.publishValue(r.startRecordedSeries(clusterID, 0), "a"), r.openOtherRepository()
+		last := temporary.publishValue(temporary.restoreCut(temporary.startRecordedSeries(standbyID, 0), from), "x")
+		r.publishValue(r.startRecordedSeries(repository.NewForkID(standbyID, 1), 0, temporary.describeLastCut(last)), "y")
+		if values, _, err := r.runFeed(Options{From: from}); err == nil {
+			violation = fmt.Errorf("the feed succeeded with the values %q", values)
+		}
+	})
+	testkit.ExpectFailure(t, violation, `^the feed succeeded with the values ""$`)
 }

@@ -29,7 +29,6 @@ type cutFinder struct {
 	// isLeft has the series that the feed has left without being told to.
 	isLeft  map[string]bool
 	writers writerObserver
-	writes  writeFinder
 	// restoreTimes has, for a series of another cluster, when that last restored the data of the feed's cluster.
 	restoreTimes map[string]time.Time
 	// checkTime is when searchCut last ended.
@@ -42,7 +41,6 @@ type cutFinder struct {
 
 func newCutFinder(ctx context.Context, options Options) (c *cutFinder, err error) {
 	c = &cutFinder{Options: options, position: options.From, isLeft: map[string]bool{}, hasWarned: map[string]bool{}, restoreTimes: map[string]time.Time{}}
-	c.writes.idleCutIDs = map[string]string{}
 	c.stores = []*store{{options.Source, options.Location, repository.NewSeriesIndex(options.Source)}}
 	if options.FromSource != nil {
 		c.stores = append(c.stores, &store{options.FromSource, options.FromLocation, repository.NewSeriesIndex(options.FromSource)})
@@ -91,11 +89,6 @@ func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 	if c.current != nil {
 		if c.current.Head.LacksCut(step.origin.LastCut) {
 			return newMissingSeriesError(step.next, &step.origin)
-		}
-		if step.restoredCutID != "" {
-			if err := c.returnToRestoredCut(ctx, step); err != nil {
-				return err
-			}
 		}
 		c.hasPassedRollback = c.hasPassedRollback || !c.continuesPosition(step)
 		c.isLeft[c.current.Series] = c.chosen == nil
@@ -184,15 +177,6 @@ func (c *cutFinder) enterChosenSeries(ctx context.Context) error {
 		}
 		c.warnOnce("series %s is not on the way to series %s, so the feed omits its cuts", other.Series, c.chosenIDs[0])
 	}
-	if next.getClusterID() != c.current.getClusterID() {
-		written, err := c.listWrittenFormerSeries(ctx)
-		if err != nil {
-			return err
-		}
-		if written = slices.DeleteFunc(written, func(s *series) bool { return s.getClusterID() == next.getClusterID() }); len(written) > 0 {
-			c.warnOnce("a former cluster may have later writes in series %s, whose cuts the feed omits; to list them, choose that series first", joinIDs(written))
-		}
-	}
 	return c.enterSeries(ctx, *c.chosen)
 }
 
@@ -213,9 +197,6 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 			continue
 		}
 		successor, refusal := c.selectSuccessor(ctx)
-		if c.chosen != nil { // checkFormerClusters has set it.
-			continue
-		}
 		if errors.Is(refusal, errNoAnswer) && c.Follows {
 			c.warnOnce("waiting for the repository: %v", errNoAnswer)
 			return nil, nil

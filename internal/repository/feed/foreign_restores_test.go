@@ -28,7 +28,7 @@ func TestFeedAsksAboutARepeatedRecovery(t *testing.T) {
 		earlierDrill := r.restoreCut(r.startRecordedSeries("earlierdrill", 0), first)
 		from := r.publishValue(r.restoreCut(r.startRecordedSeries(clusterID, 0), first), "c")
 		r.publishValue(earlierDrill, "x")
-		r.publishIdleCut(lost)
+		r.publishValue(lost, "y")
 		r.expectValues(Options{From: from}, "", nil)
 
 		stop := r.startCoordinator(0)

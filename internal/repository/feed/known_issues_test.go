@@ -44,18 +44,20 @@ func TestKnownIssueFeedTakesAnEarlierRestoreForADrill(t *testing.T) {
 	testkit.ExpectFailure(t, violation, `^the feed succeeded with the values "!c", warned = true$`)
 }
 
-// The records equal those of a staging copy beside its running source, whose cuts the feed must not list.
-func TestKnownIssueFeedOmitsAFormerClusterWhileItsOwnRuns(t *testing.T) {
+// The records equal those of a former cluster that runs only so that its data can be inspected.
+func TestKnownIssueFeedMissesAReturnToTheFormerCluster(t *testing.T) {
 	var violation error
 	runWithRepository(t, func(r testRepository) {
-		former, _, from := r.migrateCluster()
-		defer r.startCoordinator(0)()
+		former := r.startRecordedSeries(otherClusterID, 0)
+		restored := r.publishValue(former, "a")
+		from := r.publishValue(r.restoreCut(r.startRecordedSeries(clusterID, 0), restored), "b")
+		r.startCoordinator(0)()
 		r.publishValue(former, "c")
-		if values, warnings, err := r.runFeed(Options{From: from}); err == nil && values != "!c" {
-			violation = fmt.Errorf("the feed succeeded with the values %q, warned = %t", values, strings.Contains(warnings, "later writes"))
+		if values, _, err := r.runFeed(Options{From: from}); err == nil && values != "!c" {
+			violation = fmt.Errorf("the feed succeeded with the values %q", values)
 		}
 	})
-	testkit.ExpectFailure(t, violation, `^the feed succeeded with the values "", warned = true$`)
+	testkit.ExpectFailure(t, violation, `^the feed succeeded with the values ""$`)
 }
 
 // The start of a series lacks a restore that has left the coordinator's history.

@@ -148,8 +148,6 @@ type transition struct {
 	generation base.Generation
 	// omitsRestores is set if next has restored another cluster's cut in an earlier generation too.
 	omitsRestores bool
-	// restoredCutID, unless empty, is the cut of next from which the data of the current cluster stems. The feed continues after it.
-	restoredCutID string
 	// isRecorded is false if the repository does not say that next follows the current series.
 	isRecorded bool
 }
@@ -160,11 +158,6 @@ func (g seriesGraph) findFirstTransition(ctx context.Context, current, target *s
 	for range g { // The bound ends a forged cycle.
 		step, parent := transition{next: target}, g.findParent(target, current.Series)
 		if target.getClusterID() != current.getClusterID() {
-			if restore, err := g.findFormerRestore(ctx, current, target); err != nil {
-				return step, err
-			} else if restore != nil {
-				return g.newReturnTransition(target, *restore)
-			}
 			restores, err := target.listForeignRestores(ctx)
 			if err != nil {
 				return step, err

@@ -39,7 +39,7 @@ func (c *cutFinder) selectSuccessor(ctx context.Context) (*series, error) {
 	if len(heirs) > 0 {
 		return c.selectOnly(heirs)
 	}
-	return nil, errors.Join(c.checkOtherWriters(ctx, later), c.checkFormerClusters(ctx))
+	return nil, c.checkOtherWriters(ctx, later)
 }
 
 func (c *cutFinder) isChild(s *series) bool {

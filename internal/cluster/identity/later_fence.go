@@ -244,13 +244,16 @@ func (f *laterFence) observeHistory(ctx context.Context, history laterHistory) (
 	return true, nil
 }
 
-func (f *laterFence) writeAbandonment(history laterHistory) (err error) {
+func (f *laterFence) writeAbandonment(history laterHistory) error {
 	// A successor above the accepted topology was written by a cluster that has outlived any abandonment up to its version.
 	outlivedVersion, newest := f.diskTopology.Version, f.accepted
 	if history.TopologyVersion > f.GetTopology().Version {
 		outlivedVersion, newest = history.TopologyVersion, &topology.Topology{Version: history.TopologyVersion}
 	}
-	version := system.ComputeVersionAfterCopy(newest)
+	version, _, err := computeVersionAfterFence(f.Context, history.store, newest)
+	if err != nil {
+		return err
+	}
 	if history.hasLaterNodes {
 		err = history.store.WriteAbandonment(f.Context, outlivedVersion, version, f.accepted.LastNodeID)
 	} else {
@@ -263,9 +266,24 @@ func (f *laterFence) writeAbandonment(history laterHistory) (err error) {
 	return nil
 }
 
-// loadAbandonedVersion keeps an accepted disk out of the abandonment in store, whose version stems from another clock.
+// computeVersionAfterFence returns a version above those of later copies than current, and above those of the history that has
+// published the fence in store. isFenceAhead is set if the clock does not suffice, as after `shard recover`, which adds to the clock.
+func computeVersionAfterFence(ctx context.Context, store witness.Store, current *topology.Topology) (version uint64, isFenceAhead bool, err error) {
+	fenceVersion, _, err := store.ReadAuthoredFence(ctx)
+	if version = system.ComputeVersionAfterCopy(current); fenceVersion < version {
+		return version, false, err
+	}
+	return system.ComputeVersionAfterCopy(&topology.Topology{Version: fenceVersion}), true, err
+}
+
+// loadAbandonedVersion keeps an accepted disk out of the fence in store, whose version stems from another clock or from a recovery.
 func (c *checker) loadAbandonedVersion(ctx context.Context, store witness.Store) {
 	// After an error, the clock of the first coordinator decides.
-	version, _ := store.ReadAbandonedVersion(ctx)
+	version, err := store.ReadAbandonedVersion(ctx)
+	if err == nil && version == 0 {
+		if laterVersion, isFenceAhead, _ := computeVersionAfterFence(ctx, store, c.diskTopology); isFenceAhead {
+			version = laterVersion
+		}
+	}
 	c.AbandonedVersion.Store(max(version, c.AbandonedVersion.Load()))
 }

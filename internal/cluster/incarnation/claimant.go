@@ -133,7 +133,7 @@ func (c *Claimant) putDocument(key string, contents any) error {
 
 func (c *Claimant) leaveScope(store witness.Store, current *topology.Topology) error {
 	// A new scope would free the replaced nodes from the fence of the recovery.
-	if winner := c.core.winner; winner.RecoveryTerm > c.core.recoveryTerm && c.isSeparatedFrom(winner.Coordinator) {
+	if c.core.isWinnerReformed(current.Version) && c.isSeparatedFrom(c.core.winner.Coordinator) {
 		return errReplaced
 	}
 	// The same holds for the nodes that an accepted disk has abandoned.

@@ -90,6 +90,12 @@ func (c *core) isObserving() bool { return !c.isUncontested && c.err == nil }
 // isReformed reports whether the system group may have lost its last claims.
 func (c *core) isReformed() bool { return c.recoveryTerm != c.state.RecoveryTerm }
 
+// isWinnerReformed reports whether winner stems from a recovery that the cluster at topologyVersion has missed.
+// An acceptance that has given up that recovery continues above its versions.
+func (c *core) isWinnerReformed(topologyVersion uint64) bool {
+	return c.winner.RecoveryTerm > c.recoveryTerm && topologyVersion <= max(c.winner.TopologyVersion, c.winner.RecoveryTerm)
+}
+
 func (c *core) handleResult(result result) {
 	c.dueTime, c.err = result.endTime, nil
 	c.isUncontested = c.isUncontested || result.isUncontested

@@ -52,6 +52,18 @@ func (s Store) ReadAbandonedVersion(ctx context.Context) (uint64, error) {
 	return version, err
 }
 
+// ReadAuthoredFence returns the version and the author of the fence, or zeros if it is none, is damaged or is an abandonment.
+func (s Store) ReadAuthoredFence(ctx context.Context) (version uint64, author base.NodeID, err error) {
+	stored, err := s.ReadValue(ctx, s.GetFenceName())
+	if errors.Is(err, base.ErrCorrupt) {
+		return 0, 0, nil
+	}
+	if abandonedVersion, _ := stored.parseAbandonment(); abandonedVersion == 0 {
+		_, _ = fmt.Sscanf(stored.Version, "%d-%d-%d", &version, new(int64), &author) // It fails only if there is no fence.
+	}
+	return version, author, err
+}
+
 // HasFenceSince reports whether a coordinator or an accepted disk has published a fence, other than an abandonment, at
 // topologyVersion or later. A damaged fence counts as one.
 func (s Store) HasFenceSince(ctx context.Context, topologyVersion uint64) (bool, error) {

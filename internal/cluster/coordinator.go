@@ -37,7 +37,7 @@ func (m *Member) GetCoordinator() *Coordinator {
 
 // beginTerm publishes a claimed term, and starts its tasks.
 func (m *Member) beginTerm(term *system.Coordinator) error {
-	claimant, err := incarnation.NewClaimant(term, m.lease.IsSeparatedFrom)
+	claimant, err := incarnation.NewClaimant(term, m.lease)
 	if err != nil {
 		return err
 	}

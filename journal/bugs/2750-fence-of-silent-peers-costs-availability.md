@@ -19,6 +19,7 @@ The delay, and the fence of a full clone, stem from identity `hasSilentMajority`
 
 **Fix.** None was attempted. Without the fence, returning peers acknowledge writes that are lost, which is worse. Asking every listed node should remove the delay and the case of a full clone, but not those of a partial one.
 [docs/replication.md](../../docs/replication.md#when-a-restarted-node-waits) gives the messages and the remedies.
+Since the fix of [2840](2840-excluded-nodes-served-without-the-survivor.md), the message names the node, and only its return or an acceptance ends the first case.
 
 **Tests.** lease `TestKnownIssueAcceptedCopyFencesAStoppedOriginalWhileOneNodeIsDown` and identity `TestKnownIssueAcceptedPartialCloneWaitsBesideItsRunningOriginal` are expected to fail.
 The first writes the fence itself; identity `TestAcceptedDiskFencesASilentMajorityOfAShard` shows that an acceptance writes it. No test measures the delay in a large cluster.

@@ -62,6 +62,8 @@ type checker struct {
 	openTime time.Time
 	// isAcceptedInAdvance is set if an operator accepted the disk while the node was stopped, and so may have replaced it.
 	isAcceptedInAdvance bool
+	// fenceAuthor is set if compareWithFence has found the disk behind the fence of that node.
+	fenceAuthor base.NodeID
 }
 
 // openDisk makes the node's answers count. isCopy is the result of rollback.CheckOrigin.
@@ -98,6 +100,7 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 		// A later round repeats it if the start depends on it.
 		err = c.readRecords(ctx, c.recorder.getStore().WithTimeout(optionalRecordTimeout), c.start.listUnreadRecords(nil))
 	}
+	c.compareWithFence(ctx)
 	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
 	// Releases before 0.2.1 have written no record.
 	lacksRecord := c.start.isRecordRead[c.GetID()] && c.start.ownRecord.Start.Number == 0

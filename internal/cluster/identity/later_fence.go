@@ -52,6 +52,21 @@ type laterFence struct {
 	skipsUnavailableStores bool
 }
 
+// compareWithFence marks a disk that a recovery has excluded as behind, if its start would raise the topology version above the fence.
+// A copy then waits for an acceptance, and an acceptance fences the survivor in turn. The records do not show that such a disk
+// is behind, because the cluster has continued without its node.
+func (c *checker) compareWithFence(ctx context.Context) {
+	if !c.isAcceptedInAdvance && !c.start.isCopy || c.start.isNewFork || !c.start.isRecordRead[c.GetID()] {
+		return
+	}
+	// After an error, only the records decide.
+	version, author, _ := c.Witness.GetStore(c.diskTopology).ReadAuthoredFence(ctx)
+	// An author that is up may be a peer that was accepted earlier. Fenced nodes that have run list their survivor as down, or not at all.
+	if lease.IsFenceOfLaterHistory(version, c.diskTopology) && !c.diskTopology.IsUp(author) {
+		c.start.isBehind, c.fenceAuthor = true, author
+	}
+}
+
 // fenceLaterNodes returns once no later node has a lease, and none that returns can get one while it reaches its repository.
 func (f *laterFence) fenceLaterNodes() {
 	table, warning := &f.laterNodes, rate.Sometimes{Interval: warningInterval}

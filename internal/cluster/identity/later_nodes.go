@@ -124,6 +124,8 @@ func (c *checker) stopLaterNodes() wait {
 	if needsFence {
 		fence := &laterFence{checker: c, accepted: current, hasRecordedNodes: len(recorded) > 0, hasRepository: c.start.isRecordRead[c.GetID()]}
 		fence.hasSilentMajority, fence.hasSilentNode = c.start.hasSilentMajority(current), c.start.countSilentNodes(current) > 0
+		// The excluded nodes may have replaced or removed the survivor of a recovery.
+		fence.hasSilentNode = fence.hasSilentNode || c.fenceAuthor != 0 && !c.start.hasAnswered(c.fenceAuthor) && c.fenceAuthor != c.start.self
 		later.fenceOnce.Do(func() { c.Routines.Go(fence.fenceLaterNodes) })
 	}
 	isFencing := needsFence && !later.hasFenceEnded.Load()

@@ -26,13 +26,20 @@ const (
 
 var errReplaced = errors.New("`shard recover` has re-formed the system group from nodes that this one cannot reach")
 
+// FenceChecker decides whether a cluster that has lost the incarnation may leave its scope.
+type FenceChecker interface {
+	// IsSeparatedFrom reports whether coordinator may be running in another part of this cluster.
+	IsSeparatedFrom(coordinator base.NodeID) bool
+	// CheckExclusion fails if fence, from the store of current, forbids this cluster to serve.
+	CheckExclusion(current *topology.Topology, fence witness.Value) error
+}
+
 // Claimant claims incarnations during one coordinator term.
 type Claimant struct {
-	term *system.Coordinator
-	// isSeparatedFrom reports whether coordinator may be running in another part of this cluster.
-	isSeparatedFrom func(coordinator base.NodeID) bool
-	holderID        string
-	originTime      time.Time
+	term         *system.Coordinator
+	fenceChecker FenceChecker
+	holderID     string
+	originTime   time.Time
 
 	// mutex guards core against its readers. Only ClaimIncarnations changes it.
 	mutex   sync.Mutex
@@ -41,7 +48,7 @@ type Claimant struct {
 }
 
 // NewClaimant returns the Claimant of term. The caller runs its ClaimIncarnations.
-func NewClaimant(term *system.Coordinator, isSeparatedFrom func(coordinator base.NodeID) bool) (*Claimant, error) {
+func NewClaimant(term *system.Coordinator, fenceChecker FenceChecker) (*Claimant, error) {
 	var stored state
 	document, isFound, err := term.Get(stateKey)
 	if isFound && err == nil {
@@ -50,7 +57,7 @@ func NewClaimant(term *system.Coordinator, isSeparatedFrom func(coordinator base
 	current := term.GetTopology()
 	core := newCore(stored, current.GetShard(topology.SystemShard).RecoveryTerm, rand.Text)
 	core.isUncontested = term.Node.Witness.HasHeldIncarnation(current)
-	return &Claimant{term: term, isSeparatedFrom: isSeparatedFrom, holderID: rand.Text(), originTime: time.Now(), core: core}, err
+	return &Claimant{term: term, fenceChecker: fenceChecker, holderID: rand.Text(), originTime: time.Now(), core: core}, err
 }
 
 // ClaimIncarnations returns when the term ends.
@@ -133,7 +140,7 @@ func (c *Claimant) putDocument(key string, contents any) error {
 
 func (c *Claimant) leaveScope(store witness.Store, current *topology.Topology) error {
 	// A new scope would free the replaced nodes from the fence of the recovery.
-	if c.core.isWinnerReformed(current.Version) && c.isSeparatedFrom(c.core.winner.Coordinator) {
+	if c.core.isWinnerReformed(current.Version) && c.fenceChecker.IsSeparatedFrom(c.core.winner.Coordinator) {
 		return errReplaced
 	}
 	// The same holds for the nodes that an accepted disk has abandoned.
@@ -142,6 +149,10 @@ func (c *Claimant) leaveScope(store witness.Store, current *topology.Topology) e
 		return witness.ErrAbandoned
 	}
 	if err != nil && !errors.Is(err, base.ErrCorrupt) {
+		return err
+	}
+	// It also holds after they have replaced or removed the author of the fence.
+	if err := c.fenceChecker.CheckExclusion(current, fence); err != nil {
 		return err
 	}
 	return c.putDocument(witness.ScopeKey, witness.GetScope(current).NewSuccessor(fault.Now()))

@@ -66,5 +66,5 @@ func TestKnownIssueAcceptedCopyFencesAStoppedOriginalWhileOneNodeIsDown(t *testi
 
 	holders[author].StaysOut.Store(false)
 	testkit.WaitUntil(t, "the coordinator to grant leases once the author answers", func() bool { return checkFence() == nil })
-	testkit.ExpectFailure(t, violation, "^a restore or a recovery has replaced shards in this node's absence$")
+	testkit.ExpectFailure(t, violation, "^a restore or a recovery has replaced shards in this node's absence: node 1 has fenced these nodes ")
 }

@@ -67,9 +67,13 @@ func (h *Holder) readFenceWithTimeout(ctx context.Context, current *topology.Top
 		h.reformCheck.storeResult(time.Now(), witness.ErrAbandoned)
 		return fence{}, witness.ErrAbandoned
 	}
+	published, scanErr := parseFence(value)
+	return published, cmp.Or(err, scanErr)
+}
+
+func parseFence(value witness.Value) (published fence, err error) {
 	if value.Version != "" {
-		_, scanErr := fmt.Sscanf(value.Version, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
-		err = cmp.Or(err, scanErr)
+		_, err = fmt.Sscanf(value.Version, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
 	}
 	return published, err
 }
@@ -160,7 +164,11 @@ func (g *Grantor) alignFence() error {
 	if err := g.claimant.RequireIncarnation(g.Context()); err != nil {
 		return err
 	}
-	published, err := g.holder.readFence(g.Context(), g.GetTopology())
+	readTopology := g.GetTopology()
+	published, err := g.holder.readFence(g.Context(), readTopology)
+	if err == nil {
+		err = g.holder.recordExclusion(time.Now(), readTopology, published)
+	}
 	switch current := g.GetTopology(); {
 	case err != nil:
 	case published.version > current.Version && g.holder.IsSeparatedFrom(published.author):

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,31 @@ const (
 	// One read at a time continues after witness.Timeout, for up to lateFenceReadTimeout.
 	lateFenceReadTimeout = time.Minute
 )
+
+// exclusionError means that the fence of the scope scopeID stems from another history, whose author does not answer.
+type exclusionError struct {
+	published fence
+	scopeID   string
+}
+
+func (e *exclusionError) Error() string {
+	return fmt.Sprintf("%v: node %d has fenced these nodes after `shard recover` or `node accept-disk`, and does not answer; "+
+		"replacing or removing it does not lift the fence; start that node, or, if it is lost or was a copy, give up its later writes: "+
+		"stop all nodes, run `stillpoint node accept-disk` on each of these, and start them", errFenced, e.published.author)
+}
+
+func (e *exclusionError) Unwrap() error { return errFenced }
+
+// IsFenceOfLaterHistory reports whether only a recovery of the system group or a start from copies leads from current to fenceVersion.
+func IsFenceOfLaterHistory(fenceVersion uint64, current *topology.Topology) bool {
+	return fenceVersion > current.Version+reform.RecoveryGap/2
+}
+
+// isExcludedBy reports whether published forbids this node's history to serve. An author that answers has not left this
+// history, so a copy of it has written the fence. No change of membership is such a proof.
+func (h *Holder) isExcludedBy(published fence) bool {
+	return IsFenceOfLaterHistory(published.version, h.GetTopology()) && !h.prober.ReachesNodes(published.author)
+}
 
 // reformCheck holds the last result of CheckFence.
 type reformCheck struct {
@@ -67,28 +93,29 @@ func (r *reformCheck) hasEndedCheck(minStartTime time.Time) bool {
 }
 
 // needsRead reports whether even a whole cluster must read the fence. An accepted disk waits for a coordinator that runs,
-// but may have abandoned it before its first check, or during a gap between two.
+// but may have abandoned it before its first check, or during a gap between two. Only a read ends a refusal.
 func (r *reformCheck) needsRead(now time.Time) bool {
 	r.resultMutex.Lock()
 	defer r.resultMutex.Unlock()
-	return !r.endedCheckTime.After(now.Add(-maxReformCheckAge)) || errors.Is(r.err, witness.ErrAbandoned)
+	return !r.endedCheckTime.After(now.Add(-maxReformCheckAge)) || r.err != nil
+}
+
+func (r *reformCheck) getResult() error {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	return r.err
 }
 
 // GetFenceError returns the last result of CheckFence, and does no I/O.
-func (g *Grantor) GetFenceError() error {
-	check := &g.holder.reformCheck
-	check.resultMutex.Lock()
-	defer check.resultMutex.Unlock()
-	return check.err
-}
+func (g *Grantor) GetFenceError() error { return g.holder.reformCheck.getResult() }
 
 // IsSeparatedFrom reports whether coordinator may be running in a part of the cluster that this node cannot reach.
 func (h *Holder) IsSeparatedFrom(coordinator base.NodeID) bool {
 	return !h.prober.ReachesNodes(coordinator) && !h.isClusterWhole()
 }
 
-// isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
-// stays listed as down after another node has taken its vote.
+// isClusterWhole proves that no listed node has re-formed the system group. That survivor would refuse this node, and
+// stays listed as down after another node has taken its vote. It proves nothing about a node that was replaced or removed.
 func (h *Holder) isClusterWhole() bool {
 	current := h.GetTopology()
 	shard := current.GetShard(topology.SystemShard)
@@ -140,7 +167,6 @@ func (h *Holder) startReformCheck() {
 		check.checkTime = startTime.Add(min(time.Since(startTime), health.DirectPingTimeout+fenceReadTimeout))
 	}()
 	if !check.needsRead(startTime) && h.isClusterWhole() {
-		check.storeResult(startTime, nil)
 		check.markAsEnded(startTime)
 		return
 	}
@@ -159,14 +185,36 @@ func (h *Holder) startReformCheck() {
 
 // readReformFence completes the check of startTime.
 func (h *Holder) readReformFence(startTime time.Time, timeout time.Duration) {
-	check := &h.reformCheck
+	check, current := &h.reformCheck, h.GetTopology()
 	defer check.markAsEnded(startTime)
 	timer := time.AfterFunc(witness.Timeout, func() { check.markAsEnded(startTime) })
-	published, err := h.readFenceWithTimeout(h.Context, h.GetTopology(), timeout)
+	published, err := h.readFenceWithTimeout(h.Context, current, timeout)
 	timer.Stop()
-	if published.version > h.GetTopology().Version+reform.RecoveryGap/2 && !h.prober.ReachesNodes(published.author) {
-		check.storeResult(startTime, errFenced)
-	} else if err == nil {
+	if h.recordExclusion(startTime, current, published) == nil && (err == nil || h.hasExclusionEnded()) {
 		check.storeResult(startTime, nil)
 	}
+}
+
+// CheckExclusion fails if value, the fence in the store of current, forbids this node's history to serve. The cluster must
+// then not leave that scope. The error also becomes the result of CheckFence, which reads nothing in a whole cluster.
+func (h *Holder) CheckExclusion(current *topology.Topology, value witness.Value) error {
+	published, _ := parseFence(value) // A fence without a version excludes nothing.
+	return h.recordExclusion(time.Now(), current, published)
+}
+
+// recordExclusion stores and returns an exclusionError if published, from the store of current, excludes this node's history.
+func (h *Holder) recordExclusion(readTime time.Time, current *topology.Topology, published fence) error {
+	if !h.isExcludedBy(published) {
+		return nil
+	}
+	err := &exclusionError{published, witness.GetScope(current).ID}
+	h.reformCheck.storeResult(readTime, err)
+	return err
+}
+
+// hasExclusionEnded reports, without the repository, whether the last result is an exclusion that no longer applies. This node
+// may have read the fence of its own cluster before it had that topology.
+func (h *Holder) hasExclusionEnded() bool {
+	var last *exclusionError
+	return errors.As(h.reformCheck.getResult(), &last) && (last.scopeID != witness.GetScope(h.GetTopology()).ID || !h.isExcludedBy(last.published))
 }

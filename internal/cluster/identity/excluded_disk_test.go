@@ -1,0 +1,50 @@
+package identity
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// The excluded nodes have removed the survivor, node 9, so all nodes that they list answer.
+func TestAcceptanceOfAnExcludedDiskFencesARemovedSurvivor(t *testing.T) {
+	for _, isAcceptedInAdvance := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, store := newCheckerWithPeers(t, 0)
+			c.start.isBehind, c.isAcceptedInAdvance = false, isAcceptedInAdvance
+			recoveryVersion := writeRecoveryFence(t, store, 9)
+			c.compareWithFence(t.Context())
+			expectWait(t, pollAdmission(c, time.Minute), "")
+			version, _, err := store.ReadAuthoredFence(t.Context())
+			if err != nil || version > recoveryVersion != isAcceptedInAdvance {
+				t.Errorf("fence has version %d with error %v, expected it to exceed %d: %t", version, err, recoveryVersion, isAcceptedInAdvance)
+			}
+		})
+	}
+}
+
+func TestCopyOfAnExcludedDiskIsBehindOnceItsSurvivorIsRemoved(t *testing.T) {
+	for author, expected := range map[base.NodeID]bool{2: false, 9: true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, store := newCheckerWithPeers(t, 0)
+			c.start.isBehind, c.start.isCopy = false, true
+			writeRecoveryFence(t, store, author)
+			if c.compareWithFence(t.Context()); c.start.isBehind != expected {
+				t.Errorf("isBehind = %t with a fence of node %d, expected %t", c.start.isBehind, author, expected)
+			}
+		})
+	}
+}
+
+func TestDiskThatIsAcceptedAfterItsPeersIsNotBehindTheirFence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, store := newCheckerWithPeers(t, 0)
+		c.start.isBehind, c.isAcceptedInAdvance = false, true
+		writeRecoveryFence(t, store, 2)
+		if c.compareWithFence(t.Context()); c.start.isBehind {
+			t.Error("isBehind = true with a fence of node 2, which is up, expected false")
+		}
+	})
+}

@@ -20,6 +20,7 @@ After any damage, the replica's tables are linked beside the dump before the era
 `KeepGeneration` silently left out a replica whose descriptor it could not read, and relied on the report of that damage arriving before the erasure. It now keeps that replica.
 
 **Cost.** The erasure of a damaged replica frees no space until the operator deletes the linked tables. With a bad footer, the file is read twice.
+A table of 16 MiB with a bad footer and 64 bad pages takes 13 to 19 s of processor time, against 0.6 s without the search. The search cannot be cancelled.
 
 **Limits.** Each failed block can cost a pass over the file, so the search ends after 64 of them in one table. Its file stays, and the older values in the remaining range are marked.
 `TestKnownIssueSalvageGivesUpATableWithoutAnIndexAfterManyDamagedBlocks` shows it.

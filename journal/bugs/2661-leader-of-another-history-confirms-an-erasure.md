@@ -26,6 +26,9 @@ reconcile `TestUnknownTermConfirmsAnErasureOnlyWithoutAStartFromCopies` and `Tes
 
 **Cost.** One more call for each move. A start from copies that span moves can leave dumps. State that was quarantined before or during a start from copies stays until the operator deletes it.
 In a cluster that has ever started from copies, a replica from before that start also leaves a dump after an ordinary move if its leader cannot compare the entry, and a removed node then keeps its data.
+An independent model that tested this rule found that a recovery of the system group has the same effect, because it skips as many serials: in a rolling upgrade from 0.3.0, a removed node
+left 4 or 5 dumps, or kept its directory if it was down (2 of 2 runs each). The topology does not count recoveries, so their serials cannot be subtracted. The rule stays, because the bug erased last copies.
+reconcile `TestKnownIssueUnknownTermKeepsAReplicaAfterARecovery` shows it.
 
 **Not covered.** A coordinator of release 0.3.0 skips no serials. Once it has assigned the serial of the absent replica, or has moved a replica that the copies list, nothing distinguishes that replica
 from the source of an ordinary move. reconcile `TestKnownIssueUnknownTermConfirmsAnErasureAfterARollbackOfRelease030` shows it. The same holds if no copied disk coordinates first after the rollback.

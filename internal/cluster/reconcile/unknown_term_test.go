@@ -6,6 +6,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -46,4 +47,17 @@ func TestKnownIssueUnknownTermConfirmsAnErasureAfterARollbackOfRelease030(t *tes
 		violation = errors.New("the replica is erased without a dump")
 	}
 	testkit.ExpectFailure(t, violation, "^the replica is erased without a dump$")
+}
+
+// A recovery of the system group skips as many serials of every shard as a start from copies does.
+func TestKnownIssueUnknownTermKeepsAReplicaAfterARecovery(t *testing.T) {
+	editor, replica := topology.New("cluster", 3, ""), base.NewReplicaID(1, 5)
+	for _, id := range [...]base.ShardID{topology.SystemShard, 1} {
+		editor.SetShard(id, &topology.Shard{LastSerial: 4})
+	}
+	if err := filterHistoryError(multiraft.ErrTermUnknown, editor.GetShard(1), replica); err != nil {
+		t.Fatalf("error before the recovery = %v, expected nil", err)
+	}
+	reform.RecoveryPlan{Shards: []reform.ShardRecovery{{ID: topology.SystemShard, Node: 1}}}.EditTopology(editor)
+	testkit.ExpectFailure(t, filterHistoryError(multiraft.ErrTermUnknown, editor.GetShard(1), replica), "^the leader cannot tell")
 }

@@ -44,7 +44,7 @@ func SpansStartFromCopies(earlierVersion, laterVersion uint64) bool {
 }
 
 // MayPrecedeStartFromCopies reports whether replica of shard may have existed before a start from copies. Its serial is then
-// unassigned, or lies before or in the first half of a range that such a start has skipped.
+// unassigned, or lies before or in the first half of a range that such a start has skipped. A recovery skips such a range too.
 func MayPrecedeStartFromCopies(shard *topology.Shard, replica base.ReplicaID) bool {
 	return replica.Serial() > shard.LastSerial || shard.LastSerial-replica.Serial() >= CopySerialGap/2
 }

@@ -103,6 +103,7 @@ func TestAcceptedDiskServesIfOnlyALaterRepositoryHasAnUnknownNode(t *testing.T) 
 	r.MustRunAdmin("snapshot", "settings", "--repository", other)
 	r.MustRunAdmin("snapshot", "settings", "--repository", r.Repository)
 	store := new(witness.Client).GetStore(topology.New(getStatus(t, r.Cluster).ClusterID, 1, other).Topology)
+	r.Must(store.MarkCluster(t.Context())) // The cluster may have left before its first write.
 	r.Must(store.WriteRecord(t.Context(), rand.Text(), witness.Record{Start: witness.Claim{Number: 1, Token: rand.Text()}, IsStopped: true}))
 	r.Must(errors.Join(node.Terminate(), node.RollBackDisk(copyPath)))
 	r.acceptDisks(node)

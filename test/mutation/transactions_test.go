@@ -26,7 +26,7 @@ func init() {
 		mutant{"direct write follows the staged record", txn + "coordinator.go", "(job.stage == stageApplied || (rank == 0 && !next.isDirect))", "true", ledgerTests},
 		mutant{"abort needs a refusal", txn + "transaction.go", "return (t.stage == stageProposed ||", "return !t.isWithdrawn && (t.stage == stageProposed ||", ledgerTests},
 		mutant{"reply after all acknowledgements", txn + "outcome.go", "if !job.parts[index].isAcknowledged {", "if index < 0 {", ledgerTests},
-		mutant{"quorum check before a recorded reply", txn + "outcome.go", "if err != nil {\n\t\t\tc.deliverReply", "if false {\n\t\t\tc.deliverReply", pipelineTests},
+		mutant{"quorum check before a recorded reply", txn + "outcome.go", "if err != nil {\n\t\t\tc.deliverUnconfirmed", "if false {\n\t\t\tc.deliverUnconfirmed", pipelineTests},
 		mutant{"read-only transaction probes intents", txn + "read_server.go", "if len(intents) > 0 {", "if false {", pipelineTests},
 		mutant{"id outlives its intents", txn + "reclaim.go", "if check.missingCount > 0 {", "if false {", pipelineTests},
 		mutant{"staging waits for predecessors", txn + "coordinator.go", "(job.unorderedCount == 0 && (job.schedule", "(true && (job.schedule", pipelineTests},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -51,10 +52,7 @@ func TestKnownIssueUnknownTermConfirmsAnErasureAfterARollbackOfRelease030(t *tes
 
 // A recovery of the system group skips as many serials of every shard as a start from copies does.
 func TestKnownIssueUnknownTermKeepsAReplicaAfterARecovery(t *testing.T) {
-	editor, replica := topology.New("cluster", 3, ""), base.NewReplicaID(1, 5)
-	for _, id := range [...]base.ShardID{topology.SystemShard, 1} {
-		editor.SetShard(id, &topology.Shard{LastSerial: 4})
-	}
+	editor, replica := placementtest.NewTopology(3).Edit(), base.NewReplicaID(1, 1)
 	if err := filterHistoryError(multiraft.ErrTermUnknown, editor.GetShard(1), replica); err != nil {
 		t.Fatalf("error before the recovery = %v, expected nil", err)
 	}

@@ -94,6 +94,8 @@ func TestWitnessValuesOfACopyStopNoRollingRestart(t *testing.T) {
 	var paths []string
 	testkit.WaitUntil(t, "each node to have a record", func() bool {
 		paths, _ = filepath.Glob(filepath.Join(directory, "nodes", "*"))
+		// A node that loses a contact before it may write its record leaves one of its run too.
+		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), witness.RunRecordPrefix) })
 		return len(paths) == 3
 	})
 	for _, path := range paths {

@@ -20,6 +20,8 @@ the only voter of a shard. Without this rule, that survivor acknowledged a write
 A restore of lost shards, a move of the repository and another acceptance leave a fence too, so one silent node has the same costs after them, including those of [2750](2750-fence-of-silent-peers-costs-availability.md).
 If a silent node runs as the coordinator, or the repository fails, the disk waits for another acceptance. A stopped original refuses clients after its restart while the author's node is down or removed.
 
+The survivor of a recovery of the system group also needs the fixes of [2841](2841-acceptance-stayed-below-a-recovery-fence.md) and [2842](2842-survivor-ignored-the-fence-of-an-acceptance.md).
+
 **Not covered.** `shard recover --ignore-repository` leaves no fence if the repository fails. Its silent survivor then looks like the loss of one node, which is to delay no acceptance.
 identity `TestKnownIssueAcceptanceDoesNotFenceTheSurvivorOfARecoveryWithoutTheRepository` shows the missing fence.
 

@@ -110,3 +110,35 @@ func TestKnownIssueRestartWithoutTheRepositoryForgetsAnExclusion(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation, "^the restarted coordinator grants leases$")
 }
+
+// checkAcceptanceAfterRecovery returns the check of a recovered cluster, whose lost nodes are lostNodes, after survivorID has fenced it.
+// Soon after a recovery, the versions of the two sides are closer than reform.RecoveryGap/2.
+func checkAcceptanceAfterRecovery(t *testing.T, failureTimeMillis int64, lostNodes ...base.NodeID) error {
+	holder := startExcludedHolder(t)
+	current := *holder.GetTopology()
+	current.Version, current.LostNodes = reform.RecoveryGap+100, lostNodes
+	holder.ResetTopology(&current)
+	store := holder.Witness.GetStore(&current)
+	if err := store.WriteValue(t.Context(), store.GetFenceName(), witness.NewFenceValue(current.Version+1<<16, failureTimeMillis, survivorID)); err != nil {
+		t.Fatal(err)
+	}
+	return runCheck(t, holder)
+}
+
+func TestAcceptanceOfALostNodeExcludesTheRecoveredCluster(t *testing.T) {
+	expectExclusion(t, "the check after the acceptance", checkAcceptanceAfterRecovery(t, 0, survivorID))
+}
+
+func TestFenceOfALostCoordinatorDoesNotExcludeTheNextRecovery(t *testing.T) {
+	if err := checkAcceptanceAfterRecovery(t, 1000, survivorID); err != nil {
+		t.Fatalf("error = %v, expected nil", err)
+	}
+}
+
+func TestKnownIssueAcceptanceSoonAfterARecoveryExcludesOnlyThroughALostNode(t *testing.T) {
+	var violation error
+	if checkAcceptanceAfterRecovery(t, 0) == nil {
+		violation = errors.New("the recovered coordinator grants leases")
+	}
+	testkit.ExpectFailure(t, violation, "^the recovered coordinator grants leases$")
+}

@@ -50,7 +50,12 @@ func IsFenceOfLaterHistory(fenceVersion uint64, current *topology.Topology) bool
 // isExcludedBy reports whether published forbids this node's history to serve. An author that answers has not left this
 // history, so a copy of it has written the fence. No change of membership is such a proof.
 func (h *Holder) isExcludedBy(published fence) bool {
-	return IsFenceOfLaterHistory(published.version, h.GetTopology()) && !h.prober.ReachesNodes(published.author)
+	current := h.GetTopology()
+	// The fence of an acceptance has no failure time. That of a lost node cannot belong to this history, however close its version is.
+	if published.failureTimeMillis == 0 && published.version > current.Version && slices.Contains(current.LostNodes, published.author) {
+		return true
+	}
+	return IsFenceOfLaterHistory(published.version, current) && !h.prober.ReachesNodes(published.author)
 }
 
 // reformCheck holds the last result of CheckFence.

@@ -19,7 +19,7 @@ That of a restore, or of a recovery of data shards only, did not: the system gro
 
 **Rejected.** Refusing joins and removals on a fenced side misses those that precede the read of the fence.
 Counting every accepted disk below such a fence as behind kept a copy out that started after its accepted peers, and failed membership `TestRestoreOverCopiesFromBeforeAndAfterARestoreReusesNoGeneration`.
-So accepted disks that have not run since the recovery, and list the survivor as up, do not fence it unless the records show that they are behind.
+Disks that list the survivor as up have [another rule](2843-acceptance-beside-a-running-survivor.md).
 
 **Cost.** An original that a copy has fenced can no longer end that by replacing or removing the author ([2750](2750-fence-of-silent-peers-costs-availability.md)). It needs a stop and an acceptance,
 which took 33 s and 51 s in two runs of excluded nodes. A start from copies reads the fence once more.

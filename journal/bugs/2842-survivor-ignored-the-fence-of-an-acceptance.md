@@ -1,6 +1,6 @@
 # 2842: The survivor of a recovery ignored the fence of an acceptance
 
-**Found by** an independent model that tested the fix of [bug 2672](2672-returning-peers-served-given-up-data.md).
+**Found by** two independent models that tested the fixes of [bug 2672](2672-returning-peers-served-given-up-data.md) and of bug 2840.
 
 **Symptom.** One of three nodes recovered the system group, and was frozen 8 to 25 minutes later. Earlier copies of the other two were accepted, and acknowledged a write.
 After they stopped, the survivor served the given-up data and acknowledged a write too (4 of 4 runs). The fix of [2841](2841-acceptance-stayed-below-a-recovery-fence.md) alone extended that to the first 8 minutes, in which the accepted nodes had refused clients.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // The excluded nodes have removed the survivor, node 9, so all nodes that they list answer.
@@ -45,6 +46,21 @@ func TestDiskThatIsAcceptedAfterItsPeersIsNotBehindTheirFence(t *testing.T) {
 		writeRecoveryFence(t, store, 2)
 		if c.compareWithFence(t.Context()); c.start.isBehind {
 			t.Error("isBehind = true with a fence of node 2, which is up, expected false")
+		}
+	})
+}
+
+// The disk has not run since the recovery, and so lists the survivor, node 2, as up.
+func TestAcceptedDiskThatHasMissedARecoveryIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, store := newCheckerWithPeers(t, 0)
+		c.start.isBehind, c.isAcceptedInAdvance = false, true
+		claimed := witness.Incarnation{Claim: witness.Claim{Number: 2, Token: "claim"}, HolderID: "survivor", Coordinator: 2, RecoveryTerm: writeRecoveryFence(t, store, 2)}
+		if _, err := store.ClaimIncarnation(t.Context(), claimed); err != nil {
+			t.Fatal(err)
+		}
+		if c.compareWithFence(t.Context()); !c.start.isBehind || c.fenceAuthor != 2 {
+			t.Errorf("isBehind = %t with the author %d, expected true with 2", c.start.isBehind, c.fenceAuthor)
 		}
 	})
 }

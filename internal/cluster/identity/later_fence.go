@@ -60,11 +60,18 @@ func (c *checker) compareWithFence(ctx context.Context) {
 		return
 	}
 	// After an error, only the records decide.
-	version, author, _ := c.Witness.GetStore(c.diskTopology).ReadAuthoredFence(ctx)
+	store := c.Witness.GetStore(c.diskTopology)
+	version, author, _ := store.ReadAuthoredFence(ctx)
 	// An author that is up may be a peer that was accepted earlier. Fenced nodes that have run list their survivor as down, or not at all.
-	if lease.IsFenceOfLaterHistory(version, c.diskTopology) && !c.diskTopology.IsUp(author) {
+	if lease.IsFenceOfLaterHistory(version, c.diskTopology) && (!c.diskTopology.IsUp(author) || c.isAcceptedInAdvance && c.hasMissedRecovery(ctx, store)) {
 		c.start.isBehind, c.fenceAuthor = true, author
 	}
+}
+
+// hasMissedRecovery reports whether the incarnation in store stems from a later recovery of the system group than the disk's topology.
+func (c *checker) hasMissedRecovery(ctx context.Context, store witness.Store) bool {
+	last, _ := store.ReadIncarnation(ctx) // It is zero after an error.
+	return last.RecoveryTerm > c.diskTopology.GetShard(topology.SystemShard).RecoveryTerm
 }
 
 // fenceLaterNodes returns once no later node has a lease, and none that returns can get one while it reaches its repository.

@@ -16,4 +16,4 @@ After they stopped, the survivor served the given-up data and acknowledged a wri
 **Not covered.** In a larger cluster, the last author can be a node that the recovery has kept. lease `TestKnownIssueAcceptanceSoonAfterARecoveryExcludesOnlyThroughALostNode` shows it.
 A fenced survivor also still tells the nodes that it has excluded to exit, which they do for good, with their data kept. Real processes show that, and no test does.
 
-**Tests.** lease `TestAcceptanceOfALostNodeExcludesTheRecoveredCluster`, which failed without the fix, and `TestFenceOfALostCoordinatorDoesNotExcludeTheNextRecovery`.
+**Tests.** lease `TestAcceptanceOfALostNodeExcludesTheRecoveredCluster`, which failed without the fix. [Bug 2850](2850-fences-of-successive-recoveries-are-too-close.md) has further cases, and a regression.

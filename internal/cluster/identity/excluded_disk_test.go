@@ -1,11 +1,13 @@
 package identity
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
@@ -63,4 +65,20 @@ func TestAcceptedDiskThatHasMissedARecoveryIsBehind(t *testing.T) {
 			t.Errorf("isBehind = %t with the author %d, expected true with 2", c.start.isBehind, c.fenceAuthor)
 		}
 	})
+}
+
+// The disk is that of a survivor, which the acceptance of its lost node 2 has fenced.
+func TestKnownIssueAcceptedSurvivorIsNotBehindTheFenceOfALostNode(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c, store := newCheckerWithPeers(t, 0)
+		editor := c.diskTopology.Edit()
+		editor.MarkAsLost(2)
+		editor.Version = writeRecoveryFence(t, store, 2) - 1<<16
+		c.diskTopology, c.start.isBehind, c.isAcceptedInAdvance = editor.Topology, false, true
+		if c.compareWithFence(t.Context()); !c.start.isBehind {
+			violation = errors.New("the disk starts without observing or fencing the other side")
+		}
+	})
+	testkit.ExpectFailure(t, violation, "^the disk starts without observing or fencing the other side$")
 }

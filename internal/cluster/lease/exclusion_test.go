@@ -129,10 +129,19 @@ func TestAcceptanceOfALostNodeExcludesTheRecoveredCluster(t *testing.T) {
 	expectExclusion(t, "the check after the acceptance", checkAcceptanceAfterRecovery(t, 0, survivorID))
 }
 
-func TestFenceOfALostCoordinatorDoesNotExcludeTheNextRecovery(t *testing.T) {
-	if err := checkAcceptanceAfterRecovery(t, 1000, survivorID); err != nil {
-		t.Fatalf("error = %v, expected nil", err)
+// The lost node has recovered the system group too, and its fence has a failure time.
+func TestKnownIssueSecondRecoveryDoesNotExcludeTheFirstSurvivor(t *testing.T) {
+	var violation error
+	if checkAcceptanceAfterRecovery(t, 1000, survivorID) == nil {
+		violation = errors.New("the first survivor grants leases")
 	}
+	testkit.ExpectFailure(t, violation, "^the first survivor grants leases$")
+}
+
+// The first survivor has published its last fence while no node was down, and the second recovery has a lower version.
+func TestKnownIssueFenceOfTheFirstSurvivorExcludesASecondRecovery(t *testing.T) {
+	published := newFence(placementtest.NewTopology(int(survivorID)))
+	testkit.ExpectFailure(t, checkAcceptanceAfterRecovery(t, published.failureTimeMillis, survivorID), "node 4 has fenced these nodes")
 }
 
 func TestKnownIssueAcceptanceSoonAfterARecoveryExcludesOnlyThroughALostNode(t *testing.T) {

@@ -98,6 +98,24 @@ const (
 
 	// FeatureLaterMemberships is what a leader's report says about a Raft membership that is later than the topology.
 	FeatureLaterMemberships Feature = 5
+
+	// FeatureStandIns is the barrier's tag in Raft batches, and the barrier in which followers hold for a late leader.
+	FeatureStandIns Feature = 6
+
+	// FeatureOverlappingCuts is the attempt that starts while its predecessor commits, and the scrub that follows COMPLETE.
+	FeatureOverlappingCuts Feature = 6
+
+	// FeatureRelief is the delay that a node reports in its Raft batches, by which its replica sets take its leaderships.
+	FeatureRelief Feature = 6
+
+	// FeatureTimelines is the timeline id in the topology, handshakes, leases, manifests and data directories, and its register.
+	FeatureTimelines Feature = 6
+
+	// FeatureGuardOrder is the refusal of an IFGE or IFLE that follows an INCRBY of its key.
+	FeatureGuardOrder Feature = 6
+
+	// FeatureInitialRestore is the cluster that serves no client until its first restore has finished.
+	FeatureInitialRestore Feature = 6
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

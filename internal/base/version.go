@@ -8,7 +8,7 @@ import "fmt"
 type ClusterVersion uint8
 
 // MaxClusterVersion is the version of a cluster that this build creates.
-const MaxClusterVersion ClusterVersion = 5
+const MaxClusterVersion ClusterVersion = 6
 
 // MinClusterVersion is the lowest version in which this build takes part. Data of
 // an earlier version is read as MinClusterVersion, so all nodes of such a cluster must stop for the upgrade.

@@ -25,14 +25,17 @@ type gate struct {
 	commitCount int
 	// releaseTime is nil before the first hold, and points to the zero time during a hold.
 	releaseTime atomic.Pointer[time.Time]
+	// holdCount is the number of the last hold. It changes only when no batch is being committed.
+	holdCount atomic.Uint64
 	// pacer is told of each hold, so that it does not take the delay for overload.
 	pacer *pace.Pacer
 }
 
 // Hold keeps the apply gate closed: no shard's applied state changes while it is unbroken.
 type Hold struct {
-	gate  *gate
-	timer *time.Timer
+	gate   *gate
+	timer  *time.Timer
+	number uint64
 }
 
 func newGate() *gate {
@@ -75,6 +78,7 @@ func (g *gate) close(timeout time.Duration) (*Hold, error) {
 	if g.hold != hold {
 		return nil, ErrHoldBroken
 	}
+	hold.number = g.holdCount.Add(1)
 	return hold, nil
 }
 
@@ -106,6 +110,9 @@ func (g *gate) getLastHoldTime() time.Time {
 	}
 }
 
+// GetNumber returns the result of Host.GetHoldCount during the hold.
+func (h *Hold) GetNumber() uint64 { return h.number }
+
 // IsUnbroken reports whether the gate has stayed closed since the hold began.
 func (h *Hold) IsUnbroken() bool {
 	h.gate.mutex.Lock()
@@ -121,3 +128,7 @@ func (h *Hold) Release() {
 		h.gate.openLocked()
 	}
 }
+
+// GetHoldCount returns the number of holds that have begun. A view of a shard that is opened after
+// this call has all entries that were applied before those holds.
+func (h *Host) GetHoldCount() uint64 { return h.gate.holdCount.Load() }

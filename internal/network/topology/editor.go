@@ -38,13 +38,17 @@ func (t *Topology) Edit() *Editor {
 }
 
 // ConvertToFork returns the same version of t for the copy with clusterID, which knows neither the repository nor any
-// address or leader of the original. It returns t itself if clusterID is empty or that of t.
+// address, leader or timeline of the original. It returns t itself if clusterID is empty or that of t.
 func (t *Topology) ConvertToFork(clusterID string) *Topology {
 	if clusterID == "" || clusterID == t.ClusterID {
 		return t
 	}
 	fork := t.Edit().Topology
 	fork.ClusterID, fork.Version, fork.RepositoryURL, fork.leaders = clusterID, t.Version, "", leaderTable{}
+	fork.Documents = maps.Clone(t.Documents)
+	for _, key := range [...]string{TimelineKey, TimelineChainKey, TimelineWaitKey} {
+		delete(fork.Documents, key)
+	}
 	for index, original := range fork.Nodes {
 		node := *original
 		node.ClientAddress, node.PeerAddress, node.AdminAddress = "", "", ""

@@ -13,7 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
-const maxObjectBytes = 256 << 10
+const maxObjectBytes = 16 << 20
 
 // entry is one object of a register. The entries of a register are numbered from 1 without gaps, and the last one is
 // its value. Each is created only if its name is free, so of two writers that have read the same entry, one fails.
@@ -31,7 +31,7 @@ func (s session) formatEntryName(register string, index uint64) string {
 }
 
 func (s session) readObject(name string) ([]byte, error) {
-	for size := 4 << 10; ; size = maxObjectBytes {
+	for size := 4 << 10; ; size *= 16 {
 		buffer := make([]byte, size)
 		count, err := s.driver.ReadAt(s.ctx, name, buffer, 0)
 		if err != nil {

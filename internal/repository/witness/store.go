@@ -146,6 +146,8 @@ type Store struct {
 	location, clusterID string
 	scope               Scope
 	timeout             time.Duration
+	// chainRegister is the Timeline.Register of a store without a topology.
+	chainRegister string
 	// writesListedValues is set while a node of release 0.2.1 may run.
 	writesListedValues bool
 }

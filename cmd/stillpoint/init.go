@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -27,6 +28,12 @@ const (
 	downNodeTimeout = time.Minute
 )
 
+// initReport is the output of `init`.
+type initReport struct {
+	membership.InitResult
+	Restore *restore.Operation `json:"restore,omitempty"`
+}
+
 func init() { registerCommand("", newInitCommand) }
 
 func newInitCommand() *cobra.Command {
@@ -36,9 +43,14 @@ func newInitCommand() *cobra.Command {
 		Short: "Form a cluster from started servers",
 		Long: `Form a cluster from the running servers that are connected through their --join addresses,
 and wait until every shard serves. Running it again with the same flags changes nothing,
-and fails while a node is down.`,
+and fails while a node is down.
+
+With --restore-from, the cluster starts with the contents of that snapshot or recovery point, and
+neither serves a client nor is ready before it has them. The restore continues after Ctrl-C.
+After a failure, repeat the command. Until the restore has switched, it may name another cut.`,
 		Example: `  stillpoint init --admin 127.0.0.1:7002 --shards 64 --repository /mnt/snapshots
-  stillpoint init --admin db1:7002 --nodes 400 --shards 12000 --repository s3://bucket/stillpoint`,
+  stillpoint init --admin db1:7002 --nodes 400 --shards 12000 --repository s3://bucket/stillpoint
+  stillpoint init --admin db1:7002 --shards 90 --repository /mnt/snapshots --restore-from @now`,
 	}
 	connection := addAdminFlags(command)
 	flags := command.Flags()
@@ -47,6 +59,7 @@ and fails while a node is down.`,
 	flags.IntVar(&request.NodeCount, "nodes", 0, "wait for this `number` of servers (default: take those that are running)")
 	flags.StringVar(&request.RepositoryURL, "repository", "", "`location` for snapshots, reachable from all servers: a directory, or a file:// or s3:// URL")
 	recipientArguments := flags.StringSlice("recipient", nil, "encrypt all snapshots for these age public `keys`, or files of them")
+	initial := addInitialRestoreFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if request.ShardCount == 0 || request.RepositoryURL == "" {
 			return newUsageError("--shards and --repository are required")
@@ -61,6 +74,9 @@ and fails while a node is down.`,
 		recipients, err := repository.ReadRecipients(*recipientArguments)
 		if err != nil {
 			return usageError{err}
+		}
+		if request.AwaitsRestore, err = initial.validate(); err != nil {
+			return err
 		}
 		client, err := connection.newClient()
 		if err != nil {
@@ -89,12 +105,21 @@ and fails while a node is down.`,
 		if len(untestedIDs) > 0 {
 			return fmt.Errorf("cluster %s is initialized, but nodes %v are down and have not tested the repository; run init again once they are up", result.ClusterID, untestedIDs)
 		}
-		return printResult(command, result, func(output io.Writer) {
+		report := initReport{InitResult: result}
+		if request.AwaitsRestore {
+			if report.Restore, err = initial.runRestore(command, client); err != nil {
+				return err
+			}
+		}
+		return printResult(command, report, func(output io.Writer) {
 			verb := "is initialized"
 			if result.WasInitialized {
 				verb = "was already initialized"
 			}
 			_, _ = fmt.Fprintf(output, "Cluster %s %s: %d nodes serve %d shards.\n", result.ClusterID, verb, result.NodeCount, request.ShardCount)
+			if report.Restore != nil {
+				printRestore(output, *report.Restore)
+			}
 		})
 	}
 	return command

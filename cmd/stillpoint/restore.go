@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
@@ -51,11 +52,7 @@ After any failure or Ctrl-C before the switch, the cluster keeps its previous co
 	options.admin = addAdminFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.repository.location, "repository", "", "`location` of the repository, as the nodes see it (default: the cluster's own)")
-	flags.StringSliceVar(&options.repository.keyFiles.PublicKeyFiles, "public-key", nil,
-		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
-	flags.BoolVar(&options.request.SkipsSignatureCheck, "allow-unsigned", false, "let a cluster that signs its snapshots restore one without its signature")
-	flags.StringVar(&options.request.SourceCluster, "source-cluster", "", "`id` of the cluster that latest and @TIME refer to, in a shared repository")
-	flags.BoolVar(&options.request.AllowsPartial, "allow-partial", false, allowPartialHelp)
+	options.addSourceFlags(flags)
 	flags.BoolVar(&options.request.Replace, "replace", false, "discard the keys that the cluster holds")
 	flags.BoolVar(&options.request.DryRun, "dry-run", false, "read and verify the snapshot, check the nodes' disk space, and change nothing")
 	flags.StringVar((*string)(&options.request.SafetySnapshot), "safety-snapshot", string(restore.SafetyAuto),
@@ -63,6 +60,15 @@ After any failure or Ctrl-C before the switch, the cluster keeps its previous co
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation on a terminal")
 	command.AddCommand(newRestoreHistoryCommand(), newRestoreCancelCommand())
 	return command
+}
+
+// addSourceFlags adds the flags that `restore` and `init --restore-from` share.
+func (o *restoreOptions) addSourceFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&o.repository.keyFiles.PublicKeyFiles, "public-key", nil,
+		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
+	flags.BoolVar(&o.request.SkipsSignatureCheck, "allow-unsigned", false, "let a cluster that signs its snapshots restore one without its signature")
+	flags.StringVar(&o.request.SourceCluster, "source-cluster", "", "`id` of the cluster that latest and @TIME refer to, in a shared repository")
+	flags.BoolVar(&o.request.AllowsPartial, "allow-partial", false, allowPartialHelp)
 }
 
 func runRestore(command *cobra.Command, options restoreOptions) error {
@@ -74,11 +80,8 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 	if err != nil {
 		return err
 	}
-	if len(options.repository.keyFiles.PublicKeyFiles) > 0 {
-		request, err = options.pinSignedSource(command, client, request)
-		if err != nil {
-			return err
-		}
+	if request, err = options.pinSignedSource(command, client, request); err != nil {
+		return err
 	}
 	if _, isTerminal := getTerminal(command.InOrStdin()); isTerminal && request.Replace && !request.DryRun && !options.isConfirmed {
 		request, err = confirmRestore(command, client, request)
@@ -102,9 +105,20 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 			<-cancellationSent
 		}
 	}()
-	operation, err := restore.Start(ctx, client, request)
+	operation, err := followRestore(ctx, client, request, display)
 	if err != nil {
 		return err
+	}
+	err = errors.Join(operation.GetError(), printResult(command, operation, func(output io.Writer) { printRestore(output, operation) }))
+	printDiscardedWritesCommand(command, client, operation)
+	return err
+}
+
+// followRestore starts request, and shows its progress until it has ended. A failed restore is no error.
+func followRestore(ctx context.Context, client *admin.Client, request restore.Request, display *progress) (restore.Operation, error) {
+	operation, err := restore.Start(ctx, client, request)
+	if err != nil {
+		return operation, err
 	}
 	display.Printf("restore %d: snapshot %s, cut at %s, into %d shards on %d nodes",
 		operation.ID, operation.SnapshotID, operation.CutTime.Format(time.RFC3339), operation.ShardCount, operation.NodeCount)
@@ -119,12 +133,8 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 		display.Update("%s: staged %d%% (%s over all replicas)", operation.State, operation.StagedPercent, formatBytes(operation.StagedBytes))
 	})
 	printNewWarnings()
-	if display.Finish(); err != nil {
-		return err
-	}
-	err = errors.Join(operation.GetError(), printResult(command, operation, func(output io.Writer) { printRestore(output, operation) }))
-	printDiscardedWritesCommand(command, client, operation)
-	return err
+	display.Finish()
+	return operation, err
 }
 
 func (o restoreOptions) buildRequest() (request restore.Request, err error) {
@@ -144,8 +154,11 @@ func (o restoreOptions) buildRequest() (request restore.Request, err error) {
 	return request, nil
 }
 
-// pinSignedSource returns request with its source fixed to a manifest that one of the public keys has signed.
+// pinSignedSource returns request with its source fixed to a manifest that one of the public keys has signed, if there are any.
 func (o restoreOptions) pinSignedSource(command *cobra.Command, client *admin.Client, request restore.Request) (restore.Request, error) {
+	if len(o.repository.keyFiles.PublicKeyFiles) == 0 {
+		return request, nil
+	}
 	keys, err := o.repository.keyFiles.Load()
 	if err != nil {
 		return request, err
@@ -202,6 +215,10 @@ func printRestore(output io.Writer, operation restore.Operation) {
 	size := fmt.Sprintf("%s over all replicas, in %v", formatBytes(operation.StagedBytes), duration)
 	if operation.UncountedShardCount == 0 {
 		size = fmt.Sprintf("%d keys, %s", operation.KeyCount, size)
+	}
+	if operation.Request.IsInitial {
+		_, _ = fmt.Fprintf(output, "Restored snapshot %s, cut at %s: %s.\n", operation.SnapshotID, operation.CutTime.Format(time.RFC3339Nano), size)
+		return
 	}
 	_, _ = fmt.Fprintf(output, "Restored snapshot %s: %s. Clients were refused for at most %v.\n",
 		operation.SnapshotID, size, operation.EndTime.Sub(operation.FenceTime).Round(time.Millisecond))

@@ -92,6 +92,8 @@ func printStatus(output io.Writer, status health.Status) {
 
 func describeHealth(status health.Status) string {
 	switch {
+	case status.AwaitsInitialRestore:
+		return "no client is served until the restore of `stillpoint init --restore-from` has finished"
 	case status.UnavailableShardCount > 0:
 		return fmt.Sprintf("%d shards are unavailable", status.UnavailableShardCount)
 	case len(status.SilentNodes) > 0:

@@ -29,6 +29,9 @@ func (m *Member) CheckReady() error {
 	if err := m.guard.CheckNotWaiting(); err != nil {
 		return err
 	}
+	if m.GetTopology().AwaitsInitialRestore() {
+		return errors.New("the cluster awaits the restore of `stillpoint init --restore-from`")
+	}
 	if !m.gossiper.HasFoundLeaders() {
 		return errors.New("some replicas of this node have not found their leader yet")
 	}

@@ -73,6 +73,9 @@ type Request struct {
 	PublicKeys string `json:"public_keys,omitempty"`
 	// AllowsPartial permits a PARTIAL cut.
 	AllowsPartial bool `json:"allow_partial,omitempty"`
+	// IsInitial restricts the request to a cluster that awaits its first restore, where it replaces any other running one.
+	// After the switch, a request for the same cut returns that operation. It needs base.FeatureInitialRestore.
+	IsInitial bool `json:"is_initial,omitempty"`
 }
 
 // Plan is what a Request means for the cluster in its current state.
@@ -93,7 +96,7 @@ type Plan struct {
 	ReplicaCount int `json:"replica_count"`
 	// HasKeys reports whether an available shard holds a key.
 	HasKeys bool `json:"has_keys"`
-	// HasIDs is set for a cluster with a repository and without keys whose shards have stored a transaction id, if the source is its own cut. It needs base.FeatureRestoreChecks.
+	// HasIDs is set for a cluster with a repository and without keys whose shards have stored a transaction id. It needs base.FeatureRestoreChecks.
 	HasIDs bool `json:"has_ids,omitempty"`
 	// UsesCheckpoints is set if nodes have local checkpoints from which they may stage.
 	UsesCheckpoints bool `json:"uses_checkpoints"`

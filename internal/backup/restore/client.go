@@ -34,6 +34,8 @@ func Wait(ctx context.Context, client *admin.Client, operation Operation, onProg
 // GetError returns nil if the operation is COMPLETE and every shard serves.
 func (o Operation) GetError() error {
 	switch {
+	case o.Request.IsInitial && o.State != StateComplete:
+		return fmt.Errorf("restore of snapshot %s failed: %s", o.SnapshotID, o.Reason)
 	case o.IsResumable:
 		return fmt.Errorf("restore of snapshot %s failed, and the cluster keeps its previous contents: %s; the staged shards are kept for %v, "+
 			"so repeat the command to continue, or free their space with `stillpoint restore cancel`", o.SnapshotID, o.Reason, stagingRetention)

@@ -23,8 +23,7 @@ func FindRestoredPlan(term Term, generation base.Generation) (Plan, error) {
 func ListForeignRestores(term Term) (events []repository.Event, err error) {
 	state, err := (&Coordinator{term: term}).loadState()
 	for _, operation := range state.Operations {
-		hasSwitched := !operation.Request.DryRun && (operation.State == StateStarting || operation.State == StateComplete)
-		if hasSwitched && !(repository.Manifest{ID: operation.SnapshotID}).IsOfCluster(term.GetTopology().ClusterID) {
+		if operation.hasSwitched() && !(repository.Manifest{ID: operation.SnapshotID}).IsOfCluster(term.GetTopology().ClusterID) {
 			events = append(events, repository.Event{Kind: repository.EventRestore, Time: cmp.Or(operation.SwitchTime, operation.EndTime).UTC(),
 				Snapshot: operation.describeRecord().Source, Repository: operation.Repository, Generation: operation.Generation})
 		}

@@ -50,6 +50,12 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 		return Operation{}, err
 	}
 	request.RequestID = cmp.Or(request.RequestID, fmt.Sprintf("term-%d-%d", c.term.GetTerm(), c.GetElapsed()))
+	if request.IsInitial {
+		request.Replace, request.SafetySnapshot = true, SafetyNever // The shards are empty, even those without a majority.
+		if err := c.rollBackOtherRestore(ctx, request); err != nil {
+			return Operation{}, err
+		}
+	}
 	operationID, lastID, err := c.recordStart(ctx, request)
 	if err != nil {
 		// A deposed coordinator would refuse the request because of an operation that has ended.
@@ -106,6 +112,11 @@ func (c *Coordinator) recordStart(ctx context.Context, request Request) (operati
 			operationID = stored.OperationID
 		case isFound && !stored.IsPending:
 			return errCancelled
+		case request.IsInitial && !c.term.GetTopology().AwaitsInitialRestore():
+			var err error
+			if operationID, err = change.findInitialRestore(request); err != nil {
+				return err
+			}
 		case running == nil:
 		case running.State == StateRollingBack:
 			retryErr = admin.Errorf(admin.ErrUnavailable, "restore %d is still rolling back", running.ID)

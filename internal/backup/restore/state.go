@@ -241,6 +241,9 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 			if next.MayHavePartialTransactions {
 				change.update.Puts = []system.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(planned.Layout.Generation)}}
 			}
+			if c.term.GetTopology().AwaitsInitialRestore() {
+				change.update.Deletes = append(change.update.Deletes, topology.InitialRestoreKey)
+			}
 			change.putReplacedWatches(planned.replacedWatches, c.term.GetTopology().Documents[ReplacedWatchesKey] != nil)
 			if next.KeepsReplacedData {
 				change.kept = append(change.kept, KeptGeneration{Generation: planned.ReplacedGeneration, OperationID: next.ID, SnapshotID: next.SafetySnapshotID})

@@ -125,7 +125,8 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 func (c *coordinator) describeCluster() catalog.Cluster {
 	isCopyMarked := c.config.IsCopyMarked() // It is cleared after the topology has changed.
 	topology := c.system.GetTopology()
-	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
+	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(),
+		IsReplacing:  topology.IsReplacing || topology.AwaitsInitialRestore(),
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0 || topology.AwaitsChecksum()}
 	description.MayLackStatements = c.system.MayLackSettings()
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.

@@ -28,6 +28,8 @@ type Status struct {
 	Coordinator  base.NodeID     `json:"coordinator"`
 	SystemVoters []base.NodeID   `json:"system_voters"`
 	Generation   base.Generation `json:"generation"`
+	// AwaitsInitialRestore is set, and IsHealthy is not, until the restore of `init --restore-from` has switched.
+	AwaitsInitialRestore bool `json:"awaits_initial_restore,omitempty"`
 	// SupportedClusterVersion is the highest version that every node supports.
 	ClusterVersion          base.ClusterVersion `json:"cluster_version"`
 	SupportedClusterVersion base.ClusterVersion `json:"supported_cluster_version"`
@@ -185,7 +187,8 @@ func (m *Monitor) GetStatus() Status {
 	isFullyReplicated := status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
 	status.HasPartialTransactions, status.RefusingShardCount = current.HasPartialTransactions(), len(current.ListRefusingShards())
 	toleratesAStop := isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
-	status.IsHealthy = toleratesAStop && !status.NeedsRepair() && status.UncheckedShardCount == 0
+	status.AwaitsInitialRestore = current.AwaitsInitialRestore()
+	status.IsHealthy = toleratesAStop && !status.NeedsRepair() && status.UncheckedShardCount == 0 && !status.AwaitsInitialRestore
 	status.IsSystemGroupZoneDependent = IsZoneDependent(current, status.SystemVoters, len(status.SystemVoters))
 	return status
 }

@@ -40,6 +40,8 @@ type InitRequest struct {
 	RepositoryURL     string `json:"repository"`
 	// NodeCount is the number of servers to wait for. Zero takes the servers that are running.
 	NodeCount int `json:"node_count,omitempty"`
+	// AwaitsRestore forms a cluster that serves no client until a restore has switched.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 }
 
 // InitResult describes the cluster after Initialize.
@@ -94,7 +96,12 @@ func (j *Joiner) initialize(ctx context.Context, request InitRequest, canForward
 			return foundMethod.CallAddress(ctx, j.Transport, founder.PeerAddress, request)
 		}
 		clusterID = strings.ToLower(rand.Text()[:system.ClusterIDLength])
-		if err := j.adoptTopology(buildFirstTopology(clusterID, servers, request)); err != nil {
+		first := buildFirstTopology(clusterID, servers, request)
+		if request.AwaitsRestore && !first.ClusterVersion.Supports(base.FeatureInitialRestore) {
+			return InitResult{}, system.NewInvalidRequestError("the servers support cluster version %d, and --restore-from needs %d; upgrade all of them",
+				first.ClusterVersion, base.FeatureInitialRestore)
+		}
+		if err := j.adoptTopology(first); err != nil {
 			return InitResult{}, err
 		}
 	}
@@ -105,6 +112,9 @@ func (j *Joiner) initialize(ctx context.Context, request InitRequest, canForward
 	if current.GetShardCount() != request.ShardCount || current.ReplicationFactor != request.ReplicationFactor || !driver.IsSameLocation(current.RepositoryURL, request.RepositoryURL) {
 		return InitResult{}, system.NewInvalidRequestError("cluster %s is already initialized, with %d shards, %d replicas and repository %s",
 			current.ClusterID, current.GetShardCount(), current.ReplicationFactor, current.RepositoryURL)
+	}
+	if current.AwaitsInitialRestore() && !request.AwaitsRestore {
+		return InitResult{}, system.NewInvalidRequestError("cluster %s is already initialized, and awaits its restore; give --restore-from", current.ClusterID)
 	}
 	return InitResult{ClusterID: current.ClusterID, NodeCount: len(current.Nodes), WasInitialized: current.ClusterID != clusterID}, nil
 }
@@ -200,5 +210,8 @@ func buildFirstTopology(clusterID string, servers []topology.Endpoint, request I
 	}
 	editor.ClusterVersion = system.FindCommonVersion(editor.Topology)
 	placement.PlanFirstGroups(editor, request.ShardCount)
+	if request.AwaitsRestore {
+		editor.SetDocument(topology.InitialRestoreKey, []byte("{}"))
+	}
 	return editor.Topology
 }

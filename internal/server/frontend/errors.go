@@ -35,6 +35,7 @@ const (
 const (
 	errNoCluster  = replyError("CLUSTERDOWN This node has not joined a cluster; run stillpoint init")
 	errCutOff     = replyError("CLUSTERDOWN This node reaches no majority of any of its shards; ask another node")
+	errNoRestore  = replyError("LOADING The cluster awaits the restore of stillpoint init --restore-from")
 	errStarting   = replyError("LOADING This node is starting")
 	errClosing    = replyError("TRYAGAIN Not applied: this node is closing the connection")
 	errUnreadable = replyError("TRYAGAIN Not applied: this node could not read its data")

@@ -36,6 +36,8 @@ func (r *router) getTopology() (*topology.Topology, error) {
 		return nil, errNoCluster
 	case !isAttached:
 		return nil, errStarting
+	case current.AwaitsInitialRestore():
+		return nil, errNoRestore
 	default:
 		if err := r.membership.CheckServing(); err != nil {
 			return nil, newReplyError("CLUSTERDOWN Not applied: %v", err)

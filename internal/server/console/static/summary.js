@@ -11,6 +11,7 @@ const formatAge = (time, now) => (time ? `${formatSeconds((now - Date.parse(time
 
 // The order of the causes is that of "stillpoint status".
 function describeHealthProblem(status) {
+  if (status.awaits_initial_restore) return "The cluster awaits its first restore";
   if (status.unavailable_shard_count > 0) return `${formatCount(status.unavailable_shard_count)} shards are unavailable`;
   if (status.unchecked_shard_count > 0) return `${formatCount(status.unchecked_shard_count)} shards refuse clients until their transactions are checked`;
   if (status.refusing_shard_count > 0) return `transactions are partial, so ${formatCount(status.refusing_shard_count)} shards refuse clients`;

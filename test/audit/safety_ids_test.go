@@ -3,10 +3,13 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"filippo.io/age"
+
 	"github.com/lirawell/stillpoint/internal/backup/restore"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -45,23 +48,37 @@ func TestNewClusterWithIDsTakesOverTheRetentionOfItsSource(t *testing.T) {
 	t.Parallel()
 	source, target := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.Start(t, devcluster.Options{NodeCount: 1})
 	source.MustRunAdmin("snapshot", "retention", "--keep-daily", "4321")
-	if operation := restoreOverIDs(t, source, target); operation.SafetySnapshotID != "" {
-		t.Errorf("restore = %+v, expected no safety snapshot before the adoption of the source's recipients and policy", operation)
+	if operation := restoreOverIDs(t, source, target); operation.SafetySnapshotID == "" {
+		t.Errorf("restore = %+v, expected a safety snapshot with the id", operation)
 	}
 	if retention := target.MustRunAdmin("snapshot", "retention", "--json"); !bytes.Contains(retention, []byte("4321")) {
 		t.Errorf("retention = %s, expected the source's 4321 daily snapshots", retention)
 	}
 }
 
-func TestKnownIssueRestoreFromAnotherClusterDropsTheIDsOfAClusterWithoutKeys(t *testing.T) {
+func TestNewClusterWithIDsRestoresInAnEncryptedRepository(t *testing.T) {
+	t.Parallel()
+	identity, err := age.GenerateX25519Identity()
+	identityPath := filepath.Join(t.TempDir(), "identity.key")
+	mustSucceed(t, errors.Join(err, os.WriteFile(identityPath, []byte(identity.String()+"\n"), 0o600)))
+	environment := []string{"STILLPOINT_IDENTITY_FILE=" + identityPath}
+	source := clustertest.Start(t, devcluster.Options{NodeCount: 1, Environment: environment, InitArguments: []string{"--recipient", identity.Recipient().String()}})
+	writeKeys(t, source, map[string]string{"balance": "1"})
+	source.MustCreateSnapshot()
+	target := clustertest.Start(t, devcluster.Options{NodeCount: 1, Environment: environment, Repository: source.Repository})
+	safetyID := restoreOverIDs(t, source, target).SafetySnapshotID
+	if shown := target.MustRun("snapshot", "show", safetyID, "--repository", target.Repository, "--json"); !bytes.Contains(shown, []byte(identity.Recipient().String())) {
+		t.Errorf("safety snapshot = %s, expected the recipient of the source", shown)
+	}
+}
+
+func TestRestoreFromAnotherClusterSavesTheIDsOfAClusterWithoutKeys(t *testing.T) {
 	t.Parallel()
 	source, target := clustertest.Start(t, devcluster.Options{NodeCount: 1}), clustertest.Start(t, devcluster.Options{NodeCount: 1})
 	target.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
 	startID := target.MustCreateSnapshot().ID
 	restoreOverIDs(t, source, target)
-	var violation error
 	if lines := target.MustRun("feed", "--repository", target.Repository, "--from", startID, "--to", target.MustCreateSnapshot().ID); !bytes.Contains(lines, []byte("finish:1")) {
-		violation = errors.New("the feed omits the id finish:1")
+		t.Errorf("lines = %s, expected the id finish:1", lines)
 	}
-	testkit.ExpectFailure(t, violation, "^the feed omits the id finish:1$")
 }

@@ -28,11 +28,7 @@ func (c *Coordinator) uploadBases(ctx context.Context, operation Operation, node
 	if operation.Request.DryRun || staged.ByteCount < minUploadedBytes {
 		return true
 	}
-	// A cluster with keys keeps its recipients until the switch, because a change makes it copy those keys again.
-	settings, err := c.Snapshots.GetSettings(ctx)
-	if lacksRecipients := len(settings.Recipients) == 0 && len(operation.Recipients) > 0; err == nil && lacksRecipients && !operation.HasKeys {
-		err = c.Snapshots.AdoptRecipients(ctx, operation.Recipients)
-	}
+	err := c.adoptRecipientsEarly(ctx, operation.Plan)
 	if err == nil {
 		isDone, err = c.Snapshots.UploadStagedShards(ctx, operation.Generation, node, staged.FinishedShards)
 	}

@@ -210,6 +210,9 @@ func (c *Coordinator) prepareSafetySnapshot(ctx context.Context, operation Opera
 	if !operation.needsSafetySnapshot() {
 		return nil
 	}
+	if err := c.adoptRecipientsEarly(ctx, operation.Plan); err != nil {
+		return err
+	}
 	status, err := c.Snapshots.GetStatus(ctx)
 	if err != nil {
 		return err

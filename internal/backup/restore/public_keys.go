@@ -37,7 +37,7 @@ func (o Operation) describeRecord() snapshot.RestoreRecord {
 	isCheckedByClient := len(keys) > 0 || o.Request.SkipsSignatureCheck && o.Request.ManifestHash != repository.Hash{}
 	return snapshot.RestoreRecord{
 		Source: repository.Link{ID: o.SnapshotID, Hash: o.ManifestHash}, CutTime: o.CutTime,
-		Repository: o.Repository, Generation: o.Generation, User: o.User, SwitchTime: o.SwitchTime,
+		Repository: o.Repository, Generation: o.Generation, User: o.User, SwitchTime: o.SwitchTime, HasReplacedKeys: o.HasKeys,
 		PublicKeys: keys, RequiresSignature: isCheckedByClient, AllowsUnsigned: o.Request.SkipsSignatureCheck && !isCheckedByClient,
 	}
 }

@@ -3,7 +3,6 @@ package restore
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -15,10 +14,6 @@ import (
 func (c *Coordinator) findUnsavedIDs(ctx context.Context, plan *Plan, generation base.Generation, epoch uint64) {
 	current := c.term.GetTopology()
 	if plan.HasKeys || plan.HasIDs || plan.UnavailableShardCount > 0 || current.RepositoryURL == "" || !current.ClusterVersion.Supports(base.FeatureRestoreChecks) {
-		return
-	}
-	// Before a restore from another cluster, a snapshot would lack the source's recipients and prevent the adoption of its policy.
-	if !strings.HasPrefix(plan.SnapshotID, current.ClusterID) {
 		return
 	}
 	isDone := func(found *shardQueryResult) bool { return found.hasKeys || found.isEveryShardSeen() }

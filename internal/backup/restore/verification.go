@@ -75,6 +75,9 @@ func (c *Coordinator) canKeepReplacedData() bool {
 // takeSafetySnapshot also reads the snapshot in full if the switch will erase the replaced data. Clients are refused
 // meanwhile, but the pieces that this coordinator has verified during staging are not read again.
 func (c *Coordinator) takeSafetySnapshot(ctx context.Context, operation Operation) (string, error) {
+	if err := c.adoptRecipientsEarly(ctx, operation.Plan); err != nil { // The first id can be younger than the plan.
+		return "", err
+	}
 	id, err := takeSnapshot(ctx, operation, "fenced", c.Snapshots.CreateSafetySnapshot)
 	if err != nil || c.canKeepReplacedData() {
 		return id, err

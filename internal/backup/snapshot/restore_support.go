@@ -188,6 +188,8 @@ type RestoreRecord struct {
 	User       string
 	// SwitchTime is zero if release 0.2.0 has switched.
 	SwitchTime time.Time
+	// HasReplacedKeys is false if a safety snapshot can have saved only transaction ids.
+	HasReplacedKeys bool
 	// PublicKeys are those that the operator gave for Source. They count beside the cluster's own.
 	PublicKeys []ed25519.PublicKey
 	// AllowsUnsigned is set if the operator has waived the signature, and RequiresSignature if a client may have
@@ -223,7 +225,8 @@ func (c *coordinator) readSourcePolicy(ctx context.Context, restore *RestoreReco
 	header, policy := c.getHeader(), catalog.NewDefaultSettings().Policy
 	series, _, _ := repository.ParseID(restore.Source.ID)
 	hasOwnBackups := slices.ContainsFunc(c.getCatalog().Snapshots, func(snapshot catalog.Snapshot) bool {
-		return snapshot.UploadedBytes > 0 || snapshot.IsLegacy
+		// Retention deletes no safety snapshot, so the source's policy cannot endanger the saved ids.
+		return snapshot.UploadedBytes > 0 && (snapshot.Kind != repository.KindSafety || restore.HasReplacedKeys) || snapshot.IsLegacy
 	})
 	if strings.HasPrefix(series, c.system.GetTopology().ClusterID) || header.Settings.Policy != policy || hasOwnBackups {
 		return nil, nil

@@ -46,6 +46,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Restore from checkpoints](checkpoints.md)
 - [Checks after a restore](checks-after-a-restore.md)
 - [Cuts after a restore](cuts-after-a-restore.md)
+- [A cluster that starts with a restore](initial-restore.md)
 
 ## Transactions
 

@@ -13,4 +13,4 @@ but kept the default schedule and retention without a warning.
 
 **Rejected.** Requiring only that the cluster has a cut: a new cluster takes recovery points by default, so it would still lose the policy.
 
-**Tests.** audit `TestNewClusterWithIDsTakesOverTheRetentionOfItsSource`, and `TestKnownIssueRestoreFromAnotherClusterDropsTheIDsOfAClusterWithoutKeys` for the rest.
+**Tests.** audit `TestNewClusterWithIDsTakesOverTheRetentionOfItsSource`. [Bug 3060](3060-foreign-restore-dropped-the-ids-of-a-cluster-without-keys.md) replaces this fix, and removes its cost.

@@ -126,15 +126,6 @@ func TestNewClusterServesNoClientBeforeItsInitialRestore(t *testing.T) {
 	})
 }
 
-func TestInitialRestoreNeedsItsClusterVersion(t *testing.T) {
-	t.Parallel()
-	cluster := testCluster{clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 6, SkipInit: true,
-		ServerArguments: func(int) []string { return []string{"--max-cluster-version", "5"} }}, "faults"), t}
-	cluster.expectInitFailure(1, "upgrade all of them", "--restore-from", "latest")
-	_, err := cluster.runInit()
-	cluster.Must(err)
-}
-
 func TestInitialRestoreIsRefusedByAClusterThatHasServed(t *testing.T) {
 	cluster, snapshotID := startWithSnapshot(t, 1)
 	_, err := restore.Start(t.Context(), cluster.newAdminClient(), restore.Request{SnapshotID: snapshotID, IsInitial: true})

@@ -96,12 +96,11 @@ func (j *Joiner) initialize(ctx context.Context, request InitRequest, canForward
 			return foundMethod.CallAddress(ctx, j.Transport, founder.PeerAddress, request)
 		}
 		clusterID = strings.ToLower(rand.Text()[:system.ClusterIDLength])
-		first := buildFirstTopology(clusterID, servers, request)
-		if request.AwaitsRestore && !first.ClusterVersion.Supports(base.FeatureInitialRestore) {
-			return InitResult{}, system.NewInvalidRequestError("the servers support cluster version %d, and --restore-from needs %d; upgrade all of them",
-				first.ClusterVersion, base.FeatureInitialRestore)
+		first, err := buildFirstTopology(clusterID, servers, request)
+		if err == nil {
+			err = j.adoptTopology(first)
 		}
-		if err := j.adoptTopology(first); err != nil {
+		if err != nil {
 			return InitResult{}, err
 		}
 	}
@@ -203,7 +202,7 @@ func comparePeerAddresses(a, b topology.Endpoint) int {
 	return cmp.Or(len(hostA)-len(hostB), cmp.Compare(hostA, hostB), len(portA)-len(portB), cmp.Compare(portA, portB))
 }
 
-func buildFirstTopology(clusterID string, servers []topology.Endpoint, request InitRequest) *topology.Topology {
+func buildFirstTopology(clusterID string, servers []topology.Endpoint, request InitRequest) (*topology.Topology, error) {
 	editor := topology.New(clusterID, request.ReplicationFactor, request.RepositoryURL)
 	for _, server := range servers {
 		editor.AddNode(server)
@@ -211,7 +210,11 @@ func buildFirstTopology(clusterID string, servers []topology.Endpoint, request I
 	editor.ClusterVersion = system.FindCommonVersion(editor.Topology)
 	placement.PlanFirstGroups(editor, request.ShardCount)
 	if request.AwaitsRestore {
+		if !editor.ClusterVersion.Supports(base.FeatureInitialRestore) {
+			return nil, system.NewInvalidRequestError("the servers support cluster version %d, and --restore-from needs %d; upgrade all of them",
+				editor.ClusterVersion, base.FeatureInitialRestore)
+		}
 		editor.SetDocument(topology.InitialRestoreKey, []byte("{}"))
 	}
-	return editor.Topology
+	return editor.Topology, nil
 }

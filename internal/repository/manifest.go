@@ -55,6 +55,8 @@ type Manifest struct {
 	// RollbackTime is when the cluster last found that a shard may lack writes that its newest cut had. It needs
 	// base.FeatureRollbackTimes.
 	RollbackTime time.Time `json:"rollback_time,omitzero"`
+	// Timeline is that of the system group which took the cut. It is empty for the first one, whose id is that of the cluster.
+	Timeline string `json:"timeline,omitempty"`
 	// Recipients has the age public keys for which the cut is encrypted. It is empty in format 1.
 	Recipients []string `json:"recipients,omitempty"`
 	// Parent is the restored cut, while any shard inherits its base from it. It is a copy, so that it outlasts the

@@ -28,6 +28,9 @@ func (m Manifest) GetSeries() string { return getClusterID(m.ID) }
 // GetClusterID returns the id of the series of the cut without what NewForkID has appended.
 func (m Manifest) GetClusterID() string { return GetClusterID(m.GetSeries()) }
 
+// GetTimeline returns the id of the timeline in which the cut was taken.
+func (m Manifest) GetTimeline() string { return cmp.Or(m.Timeline, m.GetClusterID()) }
+
 // GetClusterID returns series without what NewForkID has appended.
 func GetClusterID(series string) string {
 	if original := forkSuffix.ReplaceAllString(series, ""); len(original) >= minClusterIDLength {

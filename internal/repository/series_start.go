@@ -20,6 +20,9 @@ type SeriesStart struct {
 	// Scope is the number of the witness scope in which the writer claims incarnations, or nil if that is unknown. Of a
 	// cluster and its copies, only one writes cuts in each scope.
 	Scope *int64 `json:"scope,omitempty"`
+	// Timeline is the Manifest.Timeline of the writer at that time, and Register the witness.Timeline.Register of its chain.
+	Timeline string `json:"timeline,omitempty"`
+	Register string `json:"register,omitempty"`
 	// Predecessors has the last series in which the writer knew of a cut, and then those that it has left without one.
 	// It is empty for the first series of a cluster, and if they are unknown.
 	Predecessors []Predecessor `json:"predecessors,omitempty"`

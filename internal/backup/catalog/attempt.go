@@ -283,7 +283,7 @@ func (r *attemptRunner) describeCut(shards []repository.Shard, isReplaced, hasCh
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: r.plan.Recipients,
 			MayHavePartialTransactions: r.hasSeenPartialMark, TransactionChecksum: r.coordinator.GetStatus().Checksum, Parent: c.selectParent(shards), Predecessor: c.findLegacyPredecessor()}}
 	cut.Manifest.MayHavePartialTransactions = cut.Manifest.IsPartial() // Readers of release 0.2 know only this field.
-	cut.Manifest.RollbackTime = c.RollbackTime
+	cut.Manifest.RollbackTime, cut.Manifest.Timeline = c.RollbackTime, r.cluster.Timeline
 	for _, request := range c.Requests {
 		switch {
 		case request.LastNumber != attempt.Number || cut.Manifest.Kind == repository.KindSafety:

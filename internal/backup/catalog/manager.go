@@ -53,8 +53,9 @@ type Cluster struct {
 	IsRecovering bool
 	// MayLackStatements is set until a re-formed system group has read the repository, and called AdoptStatements if it can.
 	MayLackStatements bool
-	// MayHavePartialTransactions is copied to the manifest of each cut.
+	// MayHavePartialTransactions and Timeline are copied to the manifest of each cut.
 	MayHavePartialTransactions bool
+	Timeline                   string
 	// Checksum is the mode of the attempts that start now.
 	Checksum barrier.ChecksumMode
 	// ListReplicas returns the nodes that store a shard.

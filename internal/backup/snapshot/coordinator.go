@@ -128,6 +128,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	description := catalog.Cluster{Version: topology.ClusterVersion, Generation: topology.Generation, ShardCount: topology.GetShardCount(),
 		IsReplacing:  topology.IsReplacing || topology.AwaitsInitialRestore(),
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0 || topology.AwaitsChecksum()}
+	description.Timeline = getBranchTimeline(topology)
 	description.MayLackStatements = c.system.MayLackSettings()
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	if isBarrierEnabled {

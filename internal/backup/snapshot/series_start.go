@@ -7,9 +7,15 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
+
+// getBranchTimeline returns repository.Manifest.Timeline.
+func getBranchTimeline(current *topology.Topology) string {
+	return string(current.Documents[topology.TimelineKey])
+}
 
 // recordSeriesStart stores the repository.SeriesStart of the series whose first statement is being staged.
 func (c *coordinator) recordSeriesStart(ctx context.Context, store *repository.Repository, action catalog.Stage) error {
@@ -23,7 +29,9 @@ func (c *coordinator) recordSeriesStart(ctx context.Context, store *repository.R
 	}
 	start := repository.SeriesStart{Series: action.Series, Time: action.Change.Time, Scope: header.Lineage.Scope, Predecessors: slices.Clone(header.Lineage.Predecessors),
 		LastSnapshot: header.Lineage.LastSnapshot, Generation: header.Lineage.Generation, ForeignRestores: restores}
-	registers := c.system.Node.Witness.GetStore(c.system.GetTopology()).WithLocation(action.Repository).WithTimeout(catalog.CommitTimeout)
+	current := c.system.GetTopology()
+	start.Timeline, start.Register = getBranchTimeline(current), witness.GetChain(current).GetHead().Register
+	registers := c.system.Node.Witness.GetStore(current).WithLocation(action.Repository).WithTimeout(catalog.CommitTimeout)
 	for index := range start.Predecessors {
 		predecessor := &start.Predecessors[index]
 		if predecessor.Scope == nil || repository.IsSameScope(predecessor.Scope, start.Scope) || !repository.IsSameLocation(predecessor.Repository, action.Repository) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -33,7 +34,9 @@ type Timeline struct {
 	Parent string `json:"parent,omitempty"`
 	// BranchCut is the id of the cut of Parent that was restored. It is empty if the timeline continues from disks.
 	BranchCut string `json:"branch_cut,omitempty"`
-	Cause     Cause  `json:"cause"`
+	// Generation is the first one of the cluster ClusterID that has the data of BranchCut. Its earlier cuts are not part of the history.
+	Generation base.Generation `json:"generation,omitempty"`
+	Cause      Cause           `json:"cause"`
 	// TimeMillis is the wall time of a branch, and 0 in other entries.
 	TimeMillis int64 `json:"time_millis,omitempty"`
 	// ClusterID, Repository and Register select the register that has the later entries. Register is empty, except after CauseClone.

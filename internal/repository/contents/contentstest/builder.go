@@ -24,6 +24,8 @@ type Builder struct {
 	CutTime time.Time
 	// Generation, if not zero, is that of the following cuts.
 	Generation base.Generation
+	// Timeline is that of the following manifests.
+	Timeline string
 	// HasNoRecoveryPoints keeps the following cuts out of the recovery window.
 	HasNoRecoveryPoints bool
 	// MayHavePartialTransactions is that of the following cuts.
@@ -109,7 +111,7 @@ func (b *Builder) Publish() string {
 	now := cmp.Or(b.CutTime, time.Now())
 	manifest := repository.Manifest{
 		ID: id, Kind: b.Kind, Generation: cmp.Or(b.Generation, 1), ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Recipients: b.Recipients,
-		MayHavePartialTransactions: b.MayHavePartialTransactions, TransactionChecksum: b.TransactionChecksum,
+		MayHavePartialTransactions: b.MayHavePartialTransactions, TransactionChecksum: b.TransactionChecksum, Timeline: b.Timeline,
 	}
 	b.PublishChange(repository.Change{Time: now, Cut: &repository.Cut{Manifest: manifest, Shards: b.shards, IsRecoveryPoint: !b.HasNoRecoveryPoints}})
 	for index := range b.shards {

@@ -2,7 +2,7 @@
  * The commit of one transaction id: a home shard (the id's record and its own keys), 2
  * participants, and 2 requests with equal or different operations, each with either schedule.
  * Covers votes, fences, recovery, resends, watermarks, cuts and restore.
- * check_invariants treats EVERY state as a cut, because barrier.pml shows that a cut is the
+ * check_invariants treats EVERY state as a cut, because ../barrier shows that a cut is the
  * applied state of all shards at one instant. "Acknowledged implies in the cut" in every
  * state gives both halves of P2. A terminal state must hold no intent, vote or STAGED record.
  *

@@ -200,6 +200,7 @@ func (n *testNode) PrefersLinearSchedule() bool {
 	return n.isAlwaysLinear || !n.isAlwaysParallel && n.random.IntN(2) == 0
 }
 func (n *testNode) ComputeEvidenceLimit() kv.EvidenceLimit     { return n.evidenceLimit }
+func (n *testNode) GetHoldCount() uint64                       { return 0 }
 func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isLost }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }

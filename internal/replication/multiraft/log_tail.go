@@ -9,7 +9,8 @@ import (
 )
 
 // LogTail is the end of one voter's log. Every committed entry is in the applied state or the tail of at least
-// one of any QuorumSize voters that report the same Membership.
+// one of any QuorumSize voters that report the same Membership. So is every entry within the mark of a cut whose
+// instant has passed. A late leader can still commit those, so a majority is not enough among more than 4 voters.
 type LogTail struct {
 	// Commands must not be modified. They may never be committed.
 	Commands   [][]byte
@@ -35,7 +36,8 @@ func (c *Core) ReadLogTail(group base.GroupID, appliedIndex uint64) (tail LogTai
 		}
 		unapplied.addEntry(&entry, nil)
 	}
-	return LogTail{Commands: slices.Collect(unapplied.yieldCommands), Membership: r.membership.encoded, QuorumSize: len(r.membership.voters)/2 + 1}, true
+	voterCount := len(r.membership.voters)
+	return LogTail{Commands: slices.Collect(unapplied.yieldCommands), Membership: r.membership.encoded, QuorumSize: max(voterCount/2+1, voterCount-1)}, true
 }
 
 func (r *replica) isCurrentVoter() bool {

@@ -138,7 +138,7 @@ func takeCalls() *callList {
 	list, _ := callPool.Get().(*callList)
 	if list == nil {
 		added := &call{}
-		added.request.Done, added.request.Order, added.transaction.Done = added, added, added
+		added.request.Done, added.request.Order, added.request.Successors, added.transaction.Done = added, added, added, added
 		added.request.Operations, added.request.Replies = added.firstOperation[:0], added.firstReply[:0]
 		list = emptyListPool.Get().(*callList)
 		list.calls[0], list.count = added, 1

@@ -260,3 +260,21 @@ func (c *call) appendKeyUses(uses []keyUse) []keyUse {
 	})
 	return slices.CompactFunc(uses, func(left, right keyUse) bool { return left.hash == right.hash })
 }
+
+// usesSlot reports whether the call has a key in slot, other than a watched one. It must be in a pipeline.
+func (c *call) usesSlot(slot base.Slot) bool {
+	return c.slot == slot || c.kind == callTransaction && slices.ContainsFunc(c.keyUses, func(use keyUse) bool { return use.hasSlot && use.slot == slot })
+}
+
+// FindSuccessors implements kv.SuccessorFinder. The later calls stay in the ring until this one has finished.
+func (c *call) FindSuccessors() (hasRead, hasWrite bool) {
+	p := c.pipeline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for sequence := c.sequence + 1; sequence <= p.lastSequence && !hasWrite; sequence++ {
+		if later := p.findInRing(sequence); later.kind != callLocal && later.usesSlot(c.slot) {
+			hasRead, hasWrite = hasRead || !later.isWrite, later.isWrite
+		}
+	}
+	return hasRead, hasWrite
+}

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -40,14 +39,13 @@ func parsePrefixScan(arguments [][]byte) (scan *kv.PrefixScan, err error) {
 func (p *pipeline) findLastPendingUse(slot base.Slot) uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isInSlot := func(use keyUse) bool { return use.hasSlot && use.slot == slot }
 	for sequence := p.lastSequence; sequence > p.finishedSequence.Load(); sequence-- {
 		call := p.findUnfinished(sequence)
 		if call == nil || call.isPlainRead() && !call.isDeferred {
 			continue
 		}
 		// The slots of watched keys are not recorded.
-		if call.slot == slot || call.isWatched || slices.ContainsFunc(call.keyUses, isInSlot) {
+		if call.usesSlot(slot) || call.isWatched {
 			return sequence
 		}
 	}

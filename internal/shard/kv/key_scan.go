@@ -88,13 +88,31 @@ func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) boo
 // ScanKeys returns one page of keys. It fails with multiraft.ErrNotLeader unless a quorum confirms
 // that this node leads each shard that it visited, since a deposed leader can lack keys.
 func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
+	// A view that follows the quorum check of its shard is never stale.
+	for confirmedCount := 0; ; {
+		holdCount := s.host.GetHoldCount()
+		page, confirmations, err := s.collectKeys(scan)
+		if err != nil || len(confirmations) <= confirmedCount {
+			return page, err
+		}
+		if err := s.confirmTerms(confirmations[confirmedCount:]); err != nil {
+			return KeyPage{}, err
+		}
+		if holdCount == s.host.GetHoldCount() {
+			return page, nil
+		}
+		confirmedCount = len(confirmations)
+	}
+}
+
+// collectKeys returns the page of scan, and a confirmation for each of scan.Groups that it has visited.
+func (s *Service) collectKeys(scan KeyScan) (page KeyPage, confirmations []*multiraft.Confirmation, err error) {
 	collector := newKeyCollector(scan)
 	next := scan.Start
-	var confirmations []*multiraft.Confirmation
 	for index, group := range scan.Groups {
 		local, term, err := s.getServingShard(group)
 		if err != nil {
-			return KeyPage{}, err
+			return KeyPage{}, nil, err
 		}
 		selection := local.selectValues(record.AppendKey(nil, scan.Start.Slot, record.KindValue, scan.Start.Key))
 		selection.StartSlot, selection.EndSlot = max(selection.StartSlot, scan.Start.Slot), min(selection.EndSlot, scan.EndSlot)
@@ -104,7 +122,7 @@ func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 		}
 		resumeKey, err := s.scanValues(local, selection, collector.visit)
 		if err != nil {
-			return KeyPage{}, err
+			return KeyPage{}, nil, err
 		}
 		confirmations = append(confirmations, &multiraft.Confirmation{Group: group, Term: term})
 		if resumeKey != nil {
@@ -113,10 +131,7 @@ func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 		}
 		next = ScanPosition{Slot: selection.EndSlot}
 	}
-	if err := s.confirmTerms(confirmations); err != nil {
-		return KeyPage{}, err
-	}
-	return KeyPage{Keys: collector.keys, Next: next, VisitedCount: collector.visitedCount}, nil
+	return KeyPage{Keys: collector.keys, Next: next, VisitedCount: collector.visitedCount}, confirmations, nil
 }
 
 // computeTombstoneLimit lets the shards of a page after the first skip as many deleted records together as the first.

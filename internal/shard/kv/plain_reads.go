@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -89,6 +88,7 @@ func (v *viewSource) getTimeMillis() int64 { return v.nowMillis }
 // requests of the connection. It returns false, and starts nothing, if the values exceed a budget
 // below MaxReplyBytes.
 func (s *Service) startRead(request *Request, batch *submission, budget replyBudget) (isStarted bool) {
+	s.beginRead(request)
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
@@ -107,14 +107,29 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 		request.finish(err)
 		return true
 	}
-	if budget < MaxReplyBytes && slices.ContainsFunc(request.Replies, func(reply Reply) bool { return reply.Kind == ReplyError }) {
+	if budget < MaxReplyBytes && hasErrorReply(request.Replies) {
+		request.endRead()
 		clear(request.Replies)
 		request.Replies = request.Replies[:0]
 		return false
 	}
+	request.proposal.Command = request.proposal.Command[:0]
+	for index := range request.Operations {
+		request.proposal.Command = appendOperation(request.proposal.Command, &request.Operations[index])
+	}
 	request.confirmation = multiraft.Confirmation{Group: request.Group, Term: term, Done: (*confirmedRequest)(request)}
 	batch.confirmations = append(batch.confirmations, &request.confirmation)
 	return true
+}
+
+// readOperationsAgain returns the replies that the operations of a plain read have in a new view of local.
+func (r *Request) readOperationsAgain(local *shard, maxBytes int) ([]Reply, error) {
+	var repeated Request
+	for decoder := base.NewDecoder(r.proposal.Command); decoder.Len() > 0; {
+		repeated.Operations = append(repeated.Operations, readOperation(&decoder))
+	}
+	err := takeValues(local, r.confirmation.Term, &repeated, new(submission), replyBudget(maxBytes), false)
+	return repeated.Replies, err
 }
 
 func takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -51,6 +52,7 @@ type prefixResult struct {
 func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan PrefixScan) (count, readBytes int) {
 	maxReadBytes = min(maxReadBytes, MaxReplyBytes)
 	var result prefixResult
+	s.beginRead(request)
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
@@ -64,15 +66,25 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 	reply := Reply{Kind: ReplyArray, Elements: result.elements}
 	switch {
 	case err != nil:
-		request.Err = err
-		request.Done.Complete()
+		request.finish(err)
 		return 1, 0
 	case result.byteCount <= maxReadBytes:
 		readBytes = result.byteCount
 	case maxReadBytes < MaxReplyBytes:
+		request.endRead()
 		return 0, 0
 	default:
 		reply = replyTooLarge
+	}
+	scan.Prefix, scan.After, scan.Before = bytes.Clone(scan.Prefix), bytes.Clone(scan.After), bytes.Clone(scan.Before)
+	request.readAgain = func(local *shard, maxBytes int) ([]Reply, error) {
+		// The overhead of each reply counts towards the limit of a scan.
+		maxBytes = min(maxBytes+repeatedReadGrowthFactor*replyOverheadBytes*len(reply.Elements), MaxReplyBytes)
+		repeated, err := s.scanPrefix(local, scan, maxBytes, false)
+		if repeated.byteCount > maxBytes {
+			return []Reply{replyTooLarge}, err
+		}
+		return []Reply{{Kind: ReplyArray, Elements: repeated.elements}}, err
 	}
 	s.confirmReply(request, term, reply)
 	return 1, readBytes

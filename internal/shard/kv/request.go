@@ -32,7 +32,9 @@ type Request struct {
 	IsOrdered bool
 	// Order is that of multiraft.Proposal.
 	Order multiraft.OrderChecker
-	Done  multiraft.Completer
+	// Successors may be nil if no request follows a read before it is done.
+	Successors SuccessorFinder
+	Done       multiraft.Completer
 
 	// Replies has one element for each operation if Err is nil.
 	Replies []Reply
@@ -40,12 +42,17 @@ type Request struct {
 	// ErrUnfinishedWatch, ErrRepeatedExec or an I/O error.
 	Err error
 
-	service      *Service
-	submitTime   time.Time
-	cutoff       watchCutoff // set by BeginExec
-	replyCount   int         // without the replies of padForTrial
+	service    *Service
+	submitTime time.Time
+	cutoff     watchCutoff // set by BeginExec
+	replyCount int         // without the replies of padForTrial
+	// proposal.Command has the encoded operations of a plain read, too.
 	proposal     multiraft.Proposal
 	confirmation multiraft.Confirmation
+	// epoch is set from the first view of a read until it has finished.
+	epoch *viewEpoch
+	// readAgain, unless nil, replaces readOperationsAgain for a read without operations.
+	readAgain func(local *shard, maxBytes int) ([]Reply, error)
 	// hasMetInheritedWatch is set by BeginExec if the EXEC may have lost a watch of a former leader.
 	hasMetInheritedWatch bool
 }
@@ -192,9 +199,7 @@ func (p *proposedRequest) Complete() {
 	request := (*Request)(p)
 	result, err := takeResult(&request.proposal)
 	request.proposal.Reply = nil
-	if cap(request.proposal.Command) > maxRetainedCommandBytes {
-		request.proposal.Command = nil
-	}
+	request.releaseLargeCommand()
 	switch {
 	case err != nil:
 		request.finish(err)
@@ -205,7 +210,13 @@ func (p *proposedRequest) Complete() {
 	}
 }
 
-func (c *confirmedRequest) Complete() { (*Request)(c).finish(c.confirmation.Err) }
+func (c *confirmedRequest) Complete() { c.service.finishRead((*Request)(c)) }
+
+func (r *Request) releaseLargeCommand() {
+	if cap(r.proposal.Command) > maxRetainedCommandBytes {
+		r.proposal.Command = nil
+	}
+}
 
 func (r *Request) finishWithResult(result Result) {
 	err := ConvertStatus(result.Status)
@@ -218,6 +229,7 @@ func (r *Request) finishWithResult(result Result) {
 
 func (r *Request) finish(err error) {
 	r.Err = err
+	r.endRead()
 	if err != nil {
 		r.Replies = r.Replies[:0]
 	}

@@ -37,6 +37,7 @@ type Host interface {
 	GetTimeMillis(group base.GroupID) (millis int64, isKnown bool)
 	GetMaxTimeLagMillis(group base.GroupID) int64
 	GetLastHoldTime() time.Time
+	GetHoldCount() uint64
 	Changes() <-chan struct{}
 }
 
@@ -73,6 +74,7 @@ type Service struct {
 	shards      map[base.GroupID]*shard
 
 	waitingRequests
+	epochs           viewEpochs
 	readHoldCount    atomic.Int32
 	watchMemoryBytes atomic.Int64
 	replacedWatches  atomic.Pointer[cachedReplacedWatches]

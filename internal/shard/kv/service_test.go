@@ -36,6 +36,9 @@ type testHost struct {
 	refusesProposals     atomic.Bool
 	// reportsUnknown makes applied proposals end as if they had timed out before their commit.
 	reportsUnknown atomic.Bool
+	holdCount      atomic.Uint64
+	// beforeConfirmation runs once, at the start of the next quorum check.
+	beforeConfirmation atomic.Pointer[func()]
 }
 
 func newTestHost(t *testing.T) *testHost {
@@ -99,6 +102,9 @@ func (r testReplication) Propose(proposals ...*multiraft.Proposal) {
 }
 
 func (r testReplication) Confirm(confirmations ...*multiraft.Confirmation) {
+	if run := r.host.beforeConfirmation.Swap(nil); run != nil {
+		(*run)()
+	}
 	for _, confirmation := range confirmations {
 		if r.host.isDeposed.Load() {
 			confirmation.Err = multiraft.ErrNotLeader
@@ -120,6 +126,8 @@ func (testReplication) GetStatus(base.GroupID) (multiraft.ReplicaStatus, bool) {
 func (r testReplication) GetMaxTimeLagMillis(base.GroupID) int64 {
 	return r.host.maxTimeLagMillis.Load()
 }
+
+func (r testReplication) GetHoldCount() uint64 { return r.host.holdCount.Load() }
 
 func (r testReplication) GetLastHoldTime() time.Time {
 	if r.host.isHolding.Load() {

@@ -28,30 +28,47 @@ func FormatTransactionStatus(outcome record.Outcome) Reply {
 // SubmitTransactionStatus starts request, which reads the status of id instead of executing its operations.
 // It does not block, and logs nothing. id must stay valid until the request is done.
 func (s *Service) SubmitTransactionStatus(request *Request, id []byte) {
-	var recorded record.Transaction
+	s.beginRead(request)
 	local, term, err := s.getServingShard(request.Group)
-	if err == nil {
-		local.readCount.Add(1)
-		recorded, err = local.ReadTransaction(id)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		request.finish(err)
-	case recorded.IsAbandoned(request.Group.Generation()):
-		s.confirmReply(request, term, FormatTransactionStatus(0))
+		return
+	}
+	local.readCount.Add(1)
+	request.readAgain = func(local *shard, _ int) (replies []Reply, err error) {
+		done := make(chan struct{})
+		s.readOutcome(local, id, func(outcome record.Outcome, readErr error) {
+			replies, err = []Reply{FormatTransactionStatus(outcome)}, readErr
+			close(done)
+		})
+		<-done
+		return replies, err
+	}
+	s.readOutcome(local, id, func(outcome record.Outcome, err error) {
+		if err != nil {
+			request.finish(err)
+		} else {
+			s.confirmReply(request, term, FormatTransactionStatus(outcome))
+		}
+	})
+}
+
+// readOutcome calls done with the outcome that id has for clients, or 0 if it is unknown.
+func (s *Service) readOutcome(local *shard, id []byte, done func(record.Outcome, error)) {
+	recorded, err := local.ReadTransaction(id)
+	switch {
+	case err != nil || recorded.IsAbandoned(local.group.Generation()):
+		done(0, err)
 	case recorded.Outcome != record.OutcomeStaged:
-		s.confirmReply(request, term, FormatTransactionStatus(recorded.Outcome))
+		done(recorded.Outcome, nil)
 	default:
 		// A commit is acknowledged before its record replaces the staged one.
 		attempt := Pending{Key: NewAttemptKey(id, recorded.Attempt, recorded.Coordinator), ID: id, Sequence: StatusProbeSequence}
-		s.getTransactionHandler().Probe(request.Group, []Pending{attempt}, func(hasCommit bool, err error) {
-			switch {
-			case err != nil:
-				request.finish(err)
-			case hasCommit:
-				s.confirmReply(request, term, FormatTransactionStatus(record.OutcomeCommitted))
-			default:
-				s.confirmReply(request, term, FormatTransactionStatus(record.OutcomeStaged))
+		s.getTransactionHandler().Probe(local.group, []Pending{attempt}, func(hasCommit bool, err error) {
+			if hasCommit {
+				done(record.OutcomeCommitted, err)
+			} else {
+				done(record.OutcomeStaged, err)
 			}
 		})
 	}

@@ -34,6 +34,9 @@ type Environment interface {
 	PrefersLinearSchedule() bool
 	// HasRecentBarrier reports whether a snapshot's barrier may be what delays transactions.
 	HasRecentBarrier() bool
+	// GetHoldCount is that of multiraft.Host. If it changes during a quorum check, a cut whose instant precedes
+	// that check can have entries that were not applied at its start. See models/barrier/transaction_reads.pml.
+	GetHoldCount() uint64
 	// IsSuspected reports whether node is probably dead, frozen or cut off. It may start a ping.
 	IsSuspected(node base.NodeID) bool
 

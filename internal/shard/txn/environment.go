@@ -57,6 +57,8 @@ func (e *nodeEnvironment) HasRecentBarrier() bool {
 	return time.Since(e.Host.GetLastHoldTime()) < barrierBacklogTime
 }
 
+func (e *nodeEnvironment) GetHoldCount() uint64 { return e.Host.GetHoldCount() }
+
 // HasBarrierSince implements barrierTimeSource.
 func (e *nodeEnvironment) HasBarrierSince(elapsed time.Duration) bool {
 	return !e.Host.GetLastHoldTime().Before(e.startTime.Add(elapsed))

@@ -213,6 +213,7 @@ func (n *testNode) GetServingTerm(g base.GroupID) (uint64, bool) {
 func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.machine} }
 func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.machine }
 func (n *testNode) PrefersLinearSchedule() bool                { return n.prefersLinear }
+func (n *testNode) GetHoldCount() uint64                       { return 0 }
 func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isSilent }
 func (n *testNode) GetApplied() storage.Applied                { return storage.Applied{Index: n.index, Term: n.term} }

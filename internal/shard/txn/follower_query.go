@@ -7,7 +7,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// A vote is in the logs of a majority of its shard's replicas. So the followers can show that a shard has not
+// A vote is in the log of a follower before its leader applies it. So the followers can show that a shard has not
 // voted while its leader is frozen, and a read need not wait for an election. They report no vote that exists,
 // because a follower can apply an entry before its leader shows it. models/transactions/straggler.pml checks this.
 

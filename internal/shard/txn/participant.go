@@ -147,13 +147,18 @@ func (p *participant) handleQuery(from base.NodeID, received *message) {
 		}
 		return
 	}
-	if result, hasVoted := replica.FindVote(received.key); hasVoted {
-		reply.result = result
-		p.send(from, &reply)
+	holdCount := p.GetHoldCount()
+	trySendVote := func() (hasVoted bool) {
+		if reply.result, hasVoted = replica.FindVote(reply.key); hasVoted {
+			p.send(from, &reply)
+		}
+		return hasVoted
+	}
+	if trySendVote() {
 		return
 	}
 	p.ConfirmLeadership(received.group, term, func(err error) {
-		if err == nil {
+		if err == nil && (holdCount == p.GetHoldCount() || !trySendVote()) {
 			reply.flags = flagUnchanged
 			p.send(from, &reply)
 		}

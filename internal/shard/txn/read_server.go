@@ -49,6 +49,11 @@ type readSession struct {
 	// next is the latest request that arrived while isReading was set.
 	next      *message
 	isReading bool
+	// confirmedRound is the last round in which a quorum check has succeeded.
+	confirmedRound uint64
+	// These are from before the last read of the keys. A read that follows a quorum check of its round is never stale.
+	holdCount    uint64
+	followsCheck bool
 }
 
 func (s *readServer) handleRequest(from base.NodeID, received *message) {
@@ -123,7 +128,7 @@ func (s *readServer) readKeys(session *readSession, request *message) {
 		if session.hasExpired {
 			nowMillis = 0
 		}
-		session.isReading = true
+		session.isReading, session.holdCount, session.followsCheck = true, s.GetHoldCount(), session.confirmedRound >= request.round
 		s.RunRead(func() { read, err = session.Read(nowMillis, byteLimit, mayExpire) }, func() {
 			next := session.next
 			session.isReading, session.next = false, nil
@@ -181,15 +186,15 @@ func (s *readServer) resumeRequest(session *readSession) {
 }
 
 // confirmUnchanged reports that the keys are unchanged once a quorum has confirmed the leadership, and
-// none of intents has turned out to be committed.
+// none of intents has turned out to be committed. It reads them again if a hold has begun before that confirmation.
 func (s *readServer) confirmUnchanged(session *readSession, request *message, intents []kv.Pending) {
-	missingCount, hasCommit := 1, false
+	missingCount, isOutdated, holdCount, followsCheck := 1, false, session.holdCount, session.followsCheck
 	var firstErr error
-	finishCheck := func(isCommitFound bool, err error) {
-		missingCount, hasCommit, firstErr = missingCount-1, hasCommit || isCommitFound, cmp.Or(firstErr, err)
+	finishCheck := func(needsNewRead bool, err error) {
+		missingCount, isOutdated, firstErr = missingCount-1, isOutdated || needsNewRead, cmp.Or(firstErr, err)
 		switch {
 		case missingCount > 0:
-		case hasCommit && firstErr == nil:
+		case isOutdated && firstErr == nil:
 			s.readKeys(session, request)
 		default:
 			s.sendResult(session.key.reader, request, message{flags: flagUnchanged, refusal: classifyError(firstErr)})
@@ -199,7 +204,13 @@ func (s *readServer) confirmUnchanged(session *readSession, request *message, in
 		missingCount++
 		s.prober.startProbe(session.key.group, intents, finishCheck)
 	}
-	s.ConfirmLeadership(session.key.group, session.term, func(err error) { finishCheck(false, err) })
+	s.ConfirmLeadership(session.key.group, session.term, func(err error) {
+		isStale := holdCount != s.GetHoldCount() && !followsCheck
+		if err == nil {
+			session.confirmedRound = max(session.confirmedRound, request.round)
+		}
+		finishCheck(isStale, err)
+	})
 }
 
 func (s *readServer) closeSession(session *readSession) {

@@ -51,18 +51,19 @@ func (c *coordinator) findAttempt(home base.GroupID, id []byte, key kv.AttemptKe
 // handleInquiry tells a participant the outcome of an attempt, if it has one. A probe also learns
 // that it has none.
 func (c *coordinator) handleInquiry(received *message) {
+	holdCount := c.GetHoldCount()
 	job := c.answerInquiry(received.group, received)
 	if job == nil || received.inquiry.probeNumber == 0 {
 		return
 	}
 	if !job.isRecovered && (!job.mayCommit() || job.hasAllGrants()) {
-		c.reportUndecided(job, received)
+		c.reportUndecided(job, received, holdCount)
 		return
 	}
 	// Without a direct write, only a cut can show the commit before its first coordinator does.
 	isOnlyDecider := !job.isRecovered && job.term == job.key.Term && !job.schedule.hasDirectWrite()
 	if isOnlyDecider && received.flags&flagOutsideCuts != 0 {
-		c.reportUndecided(job, received)
+		c.reportUndecided(job, received, holdCount)
 		return
 	}
 	for index := range job.parts {
@@ -143,19 +144,35 @@ func (c *coordinator) handleQueryResult(from base.NodeID, received *message) {
 	if hasVoted {
 		c.handleVote(from, received)
 	}
+	holdCount := c.GetHoldCount()
 	job := c.answerInquiry(findGroup(received.group, received.key.Slot, c.GetShardCount()), received)
 	if job != nil && (!hasVoted || job.hasAllGrants()) {
-		c.reportUndecided(job, received)
+		c.reportUndecided(job, received, holdCount)
 	}
 }
 
 // reportUndecided answers a probe after a quorum check. A later leader of the home could have decided
-// the attempt, and released the vote that a query has missed.
-func (c *coordinator) reportUndecided(job *Transaction, received *message) {
-	reply := message{kind: messageAnswer, group: received.inquiry.vote.group, key: job.key, id: job.id, inquiry: received.inquiry}
+// the attempt, and released the vote that a query has missed. holdCount is from before answerInquiry.
+func (c *coordinator) reportUndecided(job *Transaction, received *message, holdCount uint64) {
+	repeated := message{kind: messageInquire, group: job.group, key: job.key, id: bytes.Clone(job.id), inquiry: received.inquiry}
+	lacksOnlyRecord := job.hasAllGrants()
 	c.ConfirmLeadership(job.group, job.term, func(err error) {
-		if err == nil && reply.group.Shard() != 0 {
-			c.send(reply.inquiry.node, &reply)
+		switch {
+		case err != nil || repeated.inquiry.vote.group.Shard() == 0:
+		case lacksOnlyRecord && holdCount != c.GetHoldCount() && c.mayHaveRecord(&repeated):
+			c.handleInquiry(&repeated) // The staged record can be within the mark of a cut.
+		default:
+			c.send(repeated.inquiry.node, &message{kind: messageAnswer, group: repeated.inquiry.vote.group, key: repeated.key, id: repeated.id, inquiry: repeated.inquiry})
 		}
 	})
+}
+
+// mayHaveRecord is false only if the home of the inquiry received has applied no record of its id.
+func (c *coordinator) mayHaveRecord(received *message) bool {
+	replica, _ := c.getServingReplica(received.group)
+	if replica == nil {
+		return true
+	}
+	recorded, err := replica.ReadTransaction(received.id)
+	return err != nil || recorded.Outcome != 0
 }

@@ -193,6 +193,7 @@ func (w *ledgerWorkload) checkLedger(description string, cutoff time.Duration, s
 
 func (w *ledgerWorkload) checkSnapshot(requestTime time.Duration, shards []records) {
 	values := w.checkLedger("a snapshot", requestTime, shards)
+	w.checkReadsOfCut(values)
 	for _, t := range w.transfers {
 		_, isPresent := values[string(t.journalKey)]
 		t.wasRead = t.wasRead || isPresent

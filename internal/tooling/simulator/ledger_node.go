@@ -115,6 +115,9 @@ func (n *ledgerNode) PrefersLinearSchedule() bool { return n.simulation.drawChan
 // HasRecentBarrier implements txn.Environment.
 func (n *ledgerNode) HasRecentBarrier() bool { return n.gate.isClosed }
 
+// GetHoldCount implements txn.Environment.
+func (n *ledgerNode) GetHoldCount() uint64 { return uint64(n.gate.holdCount) }
+
 // IsSuspected implements txn.Environment. During chaos it also suspects healthy nodes.
 func (n *ledgerNode) IsSuspected(node base.NodeID) bool {
 	s, peer := n.simulation, n.simulation.getNode(node).process

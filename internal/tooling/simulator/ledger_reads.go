@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -13,17 +14,43 @@ import (
 // checkVisible reads the journal key of a transfer as a client would. It must exist once the transfer
 // was acknowledged, or an earlier read has found it.
 func (w *ledgerWorkload) checkVisible(t *ledgerTransfer) {
-	mustExist := t.ackTime != never || t.wasRead
+	mustExist, sendTime := t.ackTime != never || t.wasRead, w.now
 	w.runOnLeader(t.journalKey, func(n *ledgerNode, group base.GroupID) {
 		n.readValues(group, &kv.Selection{Operations: []kv.Operation{{Code: kv.CodeGet, Key: t.journalKey}}}, func(values records) {
 			found := len(values) > 0
 			w.ReadCount++
 			t.wasRead = t.wasRead || found
+			t.recordRead(sendTime, w.now, found)
 			if mustExist && !found {
 				w.fail(fmt.Errorf("transfer %s was acknowledged or read, but a later read misses its journal key", t.id))
 			}
 		})
 	})
+}
+
+// recordRead records whether a read from sendTime to endTime has found the journal key of t.
+func (t *ledgerTransfer) recordRead(sendTime, endTime time.Duration, found bool) {
+	if !found {
+		t.lastMissTime = max(t.lastMissTime, sendTime)
+	} else if t.firstReadTime == 0 {
+		t.firstReadTime = endTime
+	}
+}
+
+// checkReadsOfCut checks that a cut with values has an instant that follows the start of each read that
+// has missed one of its transfers, and precedes the end of each read or acknowledgement of another.
+func (w *ledgerWorkload) checkReadsOfCut(values map[string]record.Value) {
+	var startTime time.Duration
+	for _, t := range w.transfers {
+		if _, isPresent := values[string(t.journalKey)]; isPresent {
+			startTime = max(startTime, t.sendTime, t.lastMissTime)
+		}
+	}
+	for _, t := range w.transfers {
+		if _, isPresent := values[string(t.journalKey)]; !isPresent && (t.ackTime < startTime || t.firstReadTime != 0 && t.firstReadTime < startTime) {
+			w.fail(fmt.Errorf("P6: reads show that a snapshot is no earlier than %v, but it lacks transfer %s, which was visible before", startTime, t.id))
+		}
+	}
 }
 
 // readValues takes the steps of a GET or a scan in kv.Service, which blocks for them. done is not called after an error.
@@ -33,7 +60,7 @@ func (n *ledgerNode) readValues(group base.GroupID, selection *kv.Selection, don
 		return
 	}
 	var view kv.View
-	values := records{}
+	values, holdCount := records{}, n.GetHoldCount()
 	selection.Term = term
 	n.simulation.fail(n.GetReplica(group).View(&view, selection, func(view *kv.View) error {
 		if selection.IsRange {
@@ -54,7 +81,9 @@ func (n *ledgerNode) readValues(group base.GroupID, selection *kv.Selection, don
 			n.schedule(0, func() { n.readValues(group, selection, done) })
 		} else if err == nil {
 			n.ConfirmLeadership(group, term, func(err error) {
-				if err == nil {
+				if err == nil && holdCount != n.GetHoldCount() {
+					n.schedule(0, func() { n.readValues(group, selection, done) })
+				} else if err == nil {
 					done(values)
 				}
 			})
@@ -110,6 +139,7 @@ func (w *ledgerWorkload) sendReads() {
 				w.fail(fmt.Errorf("the total of a read-only TXN is %d, expected 0", total))
 			}
 			for index, t := range recent {
+				t.recordRead(sendTime, w.now, reply.Elements[accountCount+index].Kind != kv.ReplyNull)
 				if t.ackTime < sendTime && reply.Elements[accountCount+index].Kind == kv.ReplyNull {
 					w.fail(fmt.Errorf("a read-only TXN misses the acknowledged transfer %s", t.id))
 				}

@@ -55,6 +55,9 @@ type ledgerTransfer struct {
 	steps          []kv.Operation
 	// sendTime is that of the first send, and ackTime that of the first OK.
 	sendTime, ackTime time.Duration
+	// lastMissTime is the latest start of a read that has missed the journal key, and firstReadTime the end
+	// of the first that has found it. Each is 0 without such a read.
+	lastMissTime, firstReadTime time.Duration
 	// reply is the first final outcome.
 	reply *kv.Reply
 	// uncertainCount is the number of sends that were not refused.

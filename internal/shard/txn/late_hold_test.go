@@ -29,9 +29,11 @@ func (n *lateNode) GetHoldCount() uint64 { return n.holdCount }
 func (n *lateNode) ConfirmLeadership(group base.GroupID, term uint64, done func(error)) {
 	n.packets = append(n.packets, func() {
 		if n.holdCount == 0 {
+			packetCount := len(n.packets)
 			for _, apply := range n.delayed {
 				apply()
 			}
+			n.packets = n.packets[:packetCount] // Its reports of those entries are lost.
 			n.holdCount++
 		}
 	})

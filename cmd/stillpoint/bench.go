@@ -63,11 +63,12 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.DurationVar(&config.QuietDuration, "duration", config.QuietDuration, "measured load before the first snapshot")
 	flags.IntVar(&config.SnapshotCount, "snapshots", 0, "number of snapshots")
 	flags.DurationVar(&config.SnapshotInterval, "snapshot-interval", config.SnapshotInterval, "time from the outcome of a snapshot to the next request")
+	flags.DurationVar(&config.MaxDuration, "max-duration", 0, "end the measured load after this time, even if snapshots remain or one is running")
 	flags.BoolVar(&options.skipsCheck, "no-check", false, "do not read and check the snapshots")
 	flags.IntVar(&config.RecoveryPointLimit, "check-points", 0, "check at most this `number` of the run's recovery points, evenly spaced (default: all, if snapshots are checked)")
 	flags.DurationVar(&config.ClockTolerance, "clock-tolerance", config.ClockTolerance, "how far the cut time of a recovery point may differ from this machine's clock")
 	flags.DurationVar(&config.SeriesInterval, "series-interval", 0, "add write latency over time to the JSON report, at this resolution")
-	flags.StringVar(&options.reportPath, "report-file", "", "also write the JSON report to this `file`")
+	flags.StringVar(&options.reportPath, "report-file", "", "also write the JSON report to this `file`; instance 0 updates it after the load and after each check")
 	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of keys, over all instances")
 	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of every key and transaction id; nothing else may write keys with it during the run")
 	flags.StringVar(&config.Distribution, "distribution", config.Distribution, "zipfian, hotspot (90% of operations on 1% of keys), uniform or insert")
@@ -208,6 +209,7 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 		}
 		defer client.Close()
 		display := newProgress(command)
+		options.instance.SaveReport = options.writeReport
 		report, err := workload.Run(command.Context(), options.config, options.instance, workload.NewTarget(client, adminClient, source), display.Update)
 		display.Finish()
 		if err != nil {

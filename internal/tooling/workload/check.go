@@ -2,7 +2,9 @@ package workload
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,10 +41,10 @@ func (c *Check) merge(other Check) {
 	c.IntervalMillis = max(c.IntervalMillis, other.IntervalMillis)
 }
 
-// checkSnapshot reads this instance's share of the slots, sends each instance what it found of
-// that instance's writes, and checks what it receives against its own history.
-func (r *runner) checkSnapshot(record snapshotRecord) (Check, error) {
-	observations, err := r.scanSnapshot(record.ID)
+// checkCut takes the next scan, which must be that of record. It sends each instance what the scan found of that
+// instance's writes, and checks what it receives against its own history.
+func (r *runner) checkCut(scans *scanQueue, record snapshotRecord) (Check, error) {
+	observations, err := scans.takeNext()
 	if err != nil {
 		return Check{}, fmt.Errorf("read snapshot %s: %w", record.ID, err)
 	}
@@ -50,6 +52,7 @@ func (r *runner) checkSnapshot(record snapshotRecord) (Check, error) {
 	if err != nil {
 		return Check{}, err
 	}
+	r.cuts.releaseCut(record.ID) // Every instance has finished its scan, and so its queries.
 	for _, other := range observations[1:] {
 		observations[0].merge(other)
 	}
@@ -84,10 +87,10 @@ func (r *runner) checkObservation(observation Observation, snapshot history.Snap
 
 // mergeChecks combines the instances' checks of one state. The instances of the payment workload
 // share an account, so only their sum is conserved.
-func (c Config) mergeChecks(instances []instanceReport, selectCheck func(instanceReport) Check) *Check {
+func (c Config) mergeChecks(checks []Check) *Check {
 	merged := new(Check)
-	for _, instance := range instances {
-		merged.merge(selectCheck(instance))
+	for _, check := range checks {
+		merged.merge(check)
 	}
 	if c.Workload == WorkloadPayment {
 		merged.Merge(history.CheckTotal(merged.LedgerTotal, c.getPaymentTotal()))
@@ -95,22 +98,9 @@ func (c Config) mergeChecks(instances []instanceReport, selectCheck func(instanc
 	return merged
 }
 
-// openSnapshot returns once every instance answers the queries about its share of the snapshot.
-func (r *runner) openSnapshot(id string) (ScanFunc, error) {
-	if r.group.size == 1 || r.target.OpenSharedSnapshot == nil {
-		return r.target.OpenSnapshot(r.ctx, id)
-	}
-	scan, answer, err := r.target.OpenSharedSnapshot(r.ctx, id, r.group.sendQuery)
-	if err != nil {
-		return nil, err
-	}
-	r.group.answerQuery.Store(&answer)
-	return scan, r.group.synchronize()
-}
-
-// scanSnapshot returns an observation for each instance.
-func (r *runner) scanSnapshot(id string) ([]Observation, error) {
-	scan, err := r.openSnapshot(id)
+// scanCut reads this instance's share of the slots, and returns an observation for each instance.
+func (r *runner) scanCut(ctx context.Context, id string) ([]Observation, error) {
+	opened, err := r.cuts.openCut(id)
 	if err != nil {
 		return nil, err
 	}
@@ -118,12 +108,12 @@ func (r *runner) scanSnapshot(id string) ([]Observation, error) {
 	workerCount := min(scanWorkerCount, end-first)
 	observations := make([]Observation, r.group.size)
 	var mutex sync.Mutex
-	workers, ctx := errgroup.WithContext(r.ctx)
+	workers, ctx := errgroup.WithContext(ctx)
 	for worker := range workerCount {
 		workers.Go(func() error {
 			partial := make([]Observation, r.group.size)
 			start, limit := first+worker*(end-first)/workerCount, first+(worker+1)*(end-first)/workerCount
-			err := scan(ctx, base.Slot(start), base.Slot(limit), r.newObserver(partial))
+			err := opened.scan(ctx, base.Slot(start), base.Slot(limit), r.newObserver(partial))
 			mutex.Lock()
 			defer mutex.Unlock()
 			for index := range partial {
@@ -161,15 +151,30 @@ func (r *runner) newObserver(observations []Observation) func(key, value []byte)
 	}
 }
 
+// orderReads sorts keys by slot, starting at this instance's share, so that one packet carries many reads and the
+// instances read from different servers. A single instance keeps the order, in which it reads from all servers at once.
+func (r *runner) orderReads(keys []string) []string {
+	if r.group.size == 1 {
+		return keys
+	}
+	keysBySlot := make([][]string, base.SlotCount)
+	for _, key := range keys {
+		slot := base.ComputeSlot([]byte(key))
+		keysBySlot[slot] = append(keysBySlot[slot], key)
+	}
+	first, _ := getSlotShare(r.group.index, r.group.size)
+	return slices.Concat(slices.Concat(keysBySlot[first:], keysBySlot[:first])...)
+}
+
 // checkLiveLedger reads back every key that the run has written. First it decides the transfers
 // with unknown outcomes, so that none takes effect during the reads.
 func (r *runner) checkLiveLedger() (Check, error) {
-	var transfers, undecided []history.Sequence
+	var undecided []history.Sequence
 	var keys []string
 	isListed := make(map[uint32]bool)
 	for sequence, operation := range r.log.All() {
 		if operation.Class == ClassTransfer {
-			transfers = append(transfers, sequence)
+			keys = append(keys, r.ledger.GetJournalKey(sequence))
 			if operation.Outcome == history.OutcomeFailed && operation.IsAmbiguous {
 				undecided = append(undecided, sequence)
 			}
@@ -180,6 +185,7 @@ func (r *runner) checkLiveLedger() (Check, error) {
 	for account := range uint32(r.ledger.countOwnAccounts()) {
 		keys = append(keys, r.ledger.GetAccountKey(account))
 	}
+	keys = r.orderReads(keys)
 	err := r.runSetupSteps("decide ambiguous transfers", len(undecided), func(t *task, index int) {
 		t.isFence = r.config.Workload == WorkloadPayment
 		if t.isFence {
@@ -198,13 +204,8 @@ func (r *runner) checkLiveLedger() (Check, error) {
 	observations := make([]Observation, r.group.size)
 	observe := r.newObserver(observations)
 	requestTime := r.getTime()
-	err = r.runSteps("audit the live ledger", len(keys)+len(transfers), setupConcurrency, func(t *task, index int) {
-		var key string
-		if index < len(keys) {
-			key = keys[index]
-		} else {
-			key = r.ledger.GetJournalKey(transfers[index-len(keys)])
-		}
+	err = r.runSteps("audit the live ledger", len(keys), setupConcurrency, func(t *task, index int) {
+		key := keys[index]
 		t.prepareCommand("GET", key)
 		t.onReply = func(_ *task, reply resp.Reply) {
 			if reply.Kind != resp.KindNull {

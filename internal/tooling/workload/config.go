@@ -64,6 +64,8 @@ type Config struct {
 	SnapshotCount int           `json:"snapshot_count"`
 	// SnapshotInterval is the time from one snapshot's outcome to the next request.
 	SnapshotInterval time.Duration `json:"snapshot_interval_ns"`
+	// MaxDuration, if positive, ends the measured period even if snapshots remain or one is running.
+	MaxDuration time.Duration `json:"max_duration_ns"`
 	// RecoveryPointLimit is the most recovery points that are checked. Their cut times must be right
 	// to within ClockTolerance, by the clock of instance 0.
 	RecoveryPointLimit int           `json:"recovery_point_limit"`
@@ -127,6 +129,7 @@ func (c Config) Validate() error {
 	require(c.Rate >= 0 && c.Concurrency > 0, "rate %v and concurrency %d must be positive", c.Rate, c.Concurrency)
 	require(c.QuietDuration > 0 && c.Timeout > 0, "duration %v and timeout %v must be positive", c.QuietDuration, c.Timeout)
 	require(min(c.Warmup, c.SnapshotInterval, c.BatchInterval) >= 0 && c.SnapshotCount >= 0, "warm-up, intervals and snapshot count must not be negative")
+	require(c.MaxDuration == 0 || c.MaxDuration >= c.QuietDuration, "maximum duration %v is less than the duration %v", c.MaxDuration, c.QuietDuration)
 	require(c.RecoveryPointLimit >= 0 && c.ClockTolerance >= 0, "recovery point limit %d and clock tolerance %v must not be negative", c.RecoveryPointLimit, c.ClockTolerance)
 	require(c.SeriesInterval == 0 || c.SeriesInterval >= time.Millisecond, "series interval %v is less than 1 ms", c.SeriesInterval)
 	require(c.KeyCount >= c.InstanceCount && c.KeyCount <= maxKeyCount, "key count %d is not between the instance count and %d", c.KeyCount, maxKeyCount)
@@ -213,6 +216,7 @@ type Target struct {
 	// ReadServerCPU returns the CPU seconds used so far by each server. It may be nil.
 	ReadServerCPU func(context.Context) (map[string]float64, error)
 	// TakeSnapshot blocks until a snapshot is COMPLETE or FAILED. Only the first instance calls it.
+	// With an error, it returns the attempts that it has seen.
 	TakeSnapshot func(context.Context) (Snapshot, error)
 	// OpenSnapshot returns a reader of a COMPLETE snapshot. If it is nil, snapshots are not checked.
 	OpenSnapshot func(ctx context.Context, id string) (ScanFunc, error)
@@ -235,6 +239,8 @@ type Snapshot struct {
 	MaxHoldMillis float64
 	UploadedBytes int64
 	Attempts      []Attempt
+	// Error says why the request has no outcome. The runner sets it.
+	Error string
 }
 
 // Attempt is one attempt of a snapshot request. Its times are by its coordinator's clock, and

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
 const (
@@ -33,6 +32,8 @@ type Instance struct {
 	// HubAddress is where instance 0 listens. Each other instance listens on that port plus its
 	// index. A run with one instance needs none.
 	HubAddress string
+	// SaveReport, if set, receives the unfinished report on instance 0: after the load, and after each check.
+	SaveReport func(*Report) error
 }
 
 // Validate checks that the instance can be one of instanceCount.
@@ -58,9 +59,9 @@ type group struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	isFinishing atomic.Bool
-	// answerQuery reads the snapshot that the instances are checking.
-	answerQuery atomic.Pointer[contents.QueryFunc]
-	queries     pendingQueries
+	// cuts answers the queries of the other instances.
+	cuts    atomic.Pointer[cutReader]
+	queries pendingQueries
 }
 
 type link struct {

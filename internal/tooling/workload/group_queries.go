@@ -11,6 +11,7 @@ import (
 
 type queryMessage struct {
 	Number uint64
+	CutID  string
 	Query  contents.Query
 }
 
@@ -48,16 +49,16 @@ func (p *pendingQueries) deliverAnswer(received *answerMessage) {
 }
 
 // sendQuery asks the instance that scans query.Slot, which has those packs in its cache.
-func (g *group) sendQuery(ctx context.Context, query contents.Query) ([]contents.StoredRecord, error) {
+func (g *group) sendQuery(ctx context.Context, cutID string, query contents.Query) ([]contents.StoredRecord, error) {
 	owner := sort.Search(g.size-1, func(index int) bool {
 		_, end := getSlotShare(index, g.size)
 		return int(query.Slot) < end
 	})
 	if owner == g.index {
-		return (*g.answerQuery.Load())(ctx, query)
+		return g.cuts.Load().answerQuery(ctx, cutID, query)
 	}
 	number, answer := g.queries.addQuery()
-	if err := g.links[owner].sendEnvelope(envelope{Query: &queryMessage{number, query}}); err != nil {
+	if err := g.links[owner].sendEnvelope(envelope{Query: &queryMessage{number, cutID, query}}); err != nil {
 		return nil, fmt.Errorf("instance %d left the run: %w", owner, err)
 	}
 	select {
@@ -72,7 +73,7 @@ func (g *group) sendQuery(ctx context.Context, query contents.Query) ([]contents
 }
 
 func (g *group) serveQuery(source *link, received *queryMessage) {
-	records, err := (*g.answerQuery.Load())(g.ctx, received.Query)
+	records, err := g.cuts.Load().answerQuery(g.ctx, received.CutID, received.Query)
 	answer := &answerMessage{Number: received.Number, Records: records}
 	if err != nil {
 		answer.Error = err.Error()

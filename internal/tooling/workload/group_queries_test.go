@@ -46,15 +46,19 @@ func TestInstancesResolveTransactionsWithoutReadingOtherShares(t *testing.T) {
 				return answer(ctx, query)
 			}, err
 		}
-		r.group, err = joinGroup(ctx, cancel, Instance{index, address}, instanceCount)
+		r.group, err = joinGroup(ctx, cancel, Instance{Index: index, HubAddress: address}, instanceCount)
 		if err != nil {
 			return err
 		}
-		scan, err := r.openSnapshot(id)
+		cuts := newCutReader(r.group, r.target)
+		if err := r.group.synchronize(); err != nil {
+			return err
+		}
+		opened, err := cuts.openCut(id)
 		if err != nil {
 			return err
 		}
-		err = scan(ctx, base.Slot(first), base.Slot(end), func(key, value []byte) {
+		err = opened.scan(ctx, base.Slot(first), base.Slot(end), func(key, value []byte) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			actual[string(key)] = string(value)

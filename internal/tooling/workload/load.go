@@ -187,5 +187,5 @@ func (r *runner) runSteps(description string, stepCount, concurrency int, prepar
 	if hasFailed.Load() {
 		return fmt.Errorf("%s: %s", description, *r.lastError.Load())
 	}
-	return nil
+	return r.ctx.Err()
 }

@@ -59,6 +59,9 @@ func (r *Report) Print(output io.Writer) {
 	if r.LiveLedger != nil {
 		printLine("live ledger: total %d, %d transfers refused by their guard", r.LiveLedger.LedgerTotal, r.RejectedCount)
 	}
+	for _, message := range r.Errors {
+		printLine("error: %s", message)
+	}
 	printLine("violations: %d", r.ViolationCount)
 	for _, example := range r.Examples {
 		printLine("  %s", example)

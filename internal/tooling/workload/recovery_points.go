@@ -1,7 +1,7 @@
 package workload
 
 import (
-	"fmt"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +13,7 @@ const (
 	// AllRecoveryPoints is the Config.RecoveryPointLimit that checks every recovery point of a run.
 	AllRecoveryPoints = math.MaxInt32
 	lagSampleInterval = 250 * time.Millisecond
+	lagSampleTimeout  = time.Second
 )
 
 // RecoveryPoint is a recovery point in the repository. CutTime is by its coordinator's clock.
@@ -36,7 +37,7 @@ type pointRecord struct {
 }
 
 // listRecoveryPoints returns the hub's list of the points that were cut under the load.
-func (r *runner) listRecoveryPoints(measured timeline) ([]pointRecord, error) {
+func (r *runner) listRecoveryPoints(measured *timeline) ([]pointRecord, error) {
 	if r.config.RecoveryPointLimit == 0 || r.target.ListRecoveryPoints == nil {
 		return nil, nil
 	}
@@ -46,7 +47,7 @@ func (r *runner) listRecoveryPoints(measured timeline) ([]pointRecord, error) {
 		// An earlier point may precede the opening of some accounts.
 		points, err := r.target.ListRecoveryPoints(r.ctx, origin.Add(measured.start-r.config.Warmup+r.config.ClockTolerance), origin.Add(measured.end))
 		if err != nil {
-			return nil, fmt.Errorf("list the recovery points: %w", err)
+			measured.errors = append(measured.errors, "list the recovery points: "+err.Error())
 		}
 		// A snapshot is a recovery point too, and has a stricter check of its own.
 		points = slices.DeleteFunc(points, func(point RecoveryPoint) bool {
@@ -64,45 +65,44 @@ func (r *runner) listRecoveryPoints(measured timeline) ([]pointRecord, error) {
 
 // checkRecoveryPoints checks each point as a snapshot. No request encloses a point, so its instant
 // must be near its cut time, by which a restore selects it, and not before that of the previous point.
-func (r *runner) checkRecoveryPoints(points []pointRecord) ([]Check, error) {
-	checks := make([]Check, len(points))
+func (r *runner) checkRecoveryPoints(report *Report, scans *scanQueue, points []pointRecord) error {
 	var earliestInstant time.Duration
 	for index, point := range points {
 		if !point.IsChecked {
 			continue
 		}
 		r.reportProgress("checking recovery point %d of %d", index+1, len(points))
-		check, err := r.checkSnapshot(snapshotRecord{Snapshot{ID: point.ID}, max(earliestInstant, point.Cut-r.config.ClockTolerance), point.Cut + r.config.ClockTolerance})
+		check, err := r.checkCut(scans, snapshotRecord{Snapshot{ID: point.ID}, max(earliestInstant, point.Cut-r.config.ClockTolerance), point.Cut + r.config.ClockTolerance})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		checks[index], earliestInstant = check, check.earliestInstant
-	}
-	return checks, nil
-}
-
-func (r *Report) mergeRecoveryPoints(points []pointRecord, start time.Duration, instances []instanceReport) {
-	for index, point := range points {
-		merged := RecoveryPointReport{ID: point.ID, CutSeconds: toMillis(point.Cut-start) / 1000}
-		if point.IsChecked {
-			merged.Check = r.Config.mergeChecks(instances, func(instance instanceReport) Check { return instance.PointChecks[index] })
-			for exampleIndex := range merged.Check.Examples {
-				merged.Check.Examples[exampleIndex] += " (recovery point " + point.ID + ")"
+		earliestInstant = check.earliestInstant
+		err = r.reportCheck(report, check, func(merged *Check) {
+			for exampleIndex := range merged.Examples {
+				merged.Examples[exampleIndex] += " (recovery point " + point.ID + ")"
 			}
-			r.CheckedPointCount++
-			r.Merge(merged.Check.CheckResult)
+			report.RecoveryPoints[index].Check = merged
+			report.CheckedPointCount++
+		})
+		if err != nil {
+			return err
 		}
-		r.RecoveryPoints = append(r.RecoveryPoints, merged)
 	}
+	return nil
 }
 
 // sampleBackupLag returns, once the load stops, the distribution of the period whose writes a loss
-// of the whole site would have lost.
+// of the whole site would have lost. While the cluster does not answer, its last answer counts.
 func (r *runner) sampleBackupLag() Latency {
 	var lags Histogram
+	var coveredTime time.Time
 	for r.target.ReadCoveredTime != nil && r.group.isHub() && r.config.RecoveryPointLimit > 0 && r.isBeforeStop(r.getTime()) {
-		coveredTime, err := r.target.ReadCoveredTime(r.ctx)
-		if err == nil && !coveredTime.IsZero() {
+		ctx, cancel := context.WithTimeout(r.ctx, lagSampleTimeout)
+		if answer, err := r.target.ReadCoveredTime(ctx); err == nil {
+			coveredTime = answer
+		}
+		cancel()
+		if !coveredTime.IsZero() {
 			lags.recordMicros(time.Since(coveredTime).Microseconds())
 		}
 		_ = syncutil.Sleep(r.ctx, lagSampleInterval) // the end of ctx also stops the load

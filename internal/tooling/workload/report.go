@@ -15,8 +15,14 @@ import (
 type Report struct {
 	Config Config `json:"config"`
 	// RunID is part of the names of the run's accounts and journal entries.
-	RunID   string  `json:"run_id"`
-	Seconds float64 `json:"seconds"`
+	RunID string `json:"run_id"`
+	// IsFinished is false in a report that was saved before the last check.
+	IsFinished bool `json:"is_finished"`
+	// Errors has the failures that left a part of the run undone.
+	Errors []string `json:"errors,omitempty"`
+	// StartTime is the end of the warm-up, by the clock of instance 0.
+	StartTime time.Time `json:"start_time"`
+	Seconds   float64   `json:"seconds"`
 	Counts
 	// ServerCPUSeconds and WritesPerServerCPUSecond are 0 if a server restarted or did not answer.
 	ServerCPUSeconds         float64 `json:"server_cpu_seconds"`
@@ -115,6 +121,8 @@ func (r *Report) Err() error {
 	switch {
 	case r.ViolationCount > 0:
 		return fmt.Errorf("the checker found %d violations, the first: %s", r.ViolationCount, r.Examples[0])
+	case len(r.Errors) > 0:
+		return errors.New(r.Errors[0])
 	case r.CompleteCount < len(r.Snapshots):
 		return fmt.Errorf("%d of %d snapshots FAILED", len(r.Snapshots)-r.CompleteCount, len(r.Snapshots))
 	case r.WritesPerSecond+r.ReadsPerSecond == 0:
@@ -123,72 +131,71 @@ func (r *Report) Err() error {
 	return nil
 }
 
-// instanceReport is what an instance sends to the hub.
+// instanceReport is what an instance sends to the hub after the load.
 type instanceReport struct {
 	Counts      Counts
 	Histograms  [][]byte // by window index
-	Checks      []Check  // by snapshot
-	PointChecks []Check  // by recovery point
-	LiveLedger  Check
 	CheckResult history.CheckResult
 }
 
-// buildReport runs the checks, after the load so that they do not disturb it, and merges all results.
+// buildReport merges the results of the load. It then runs the checks, which would have disturbed the load.
 func (r *runner) buildReport(measured timeline) (*Report, error) {
-	times, err := broadcast(r.group, convertSnapshotTimes(measured.snapshots, r.group.start))
-	if err != nil {
-		return nil, err
-	}
-	measured.points, err = r.listRecoveryPoints(measured)
-	if err != nil {
-		return nil, err
-	}
-	local := instanceReport{Counts: r.countOperations(measured), Checks: make([]Check, len(measured.snapshots)), CheckResult: r.checkResult}
-	local.Histograms, err = r.encodeHistograms(measured, times)
+	report, err := r.reportLoad(&measured)
 	if err != nil {
 		return nil, err
 	}
 	checkStart := r.getTime()
-	if r.ledger != nil {
-		local.LiveLedger, err = r.checkLiveLedger()
-		if err != nil {
-			return nil, err
-		}
-	}
-	for index, record := range measured.snapshots {
-		if record.IsComplete && r.target.OpenSnapshot != nil {
-			r.reportProgress("checking snapshot %d of %d", index+1, len(measured.snapshots))
-			local.Checks[index], err = r.checkSnapshot(record)
-			if err != nil {
-				return nil, err
-			}
-		}
-	}
-	local.PointChecks, err = r.checkRecoveryPoints(measured.points)
-	if err != nil {
+	if err := r.runChecks(&report, measured); err != nil {
 		return nil, err
 	}
+	report.IsFinished, report.CheckSeconds = true, toMillis(r.getTime()-checkStart)/1000
 	r.group.isFinishing.Store(true)
-	instances, err := gather(r.group, local)
-	if err != nil {
-		return nil, err
-	}
-	report := Report{Config: r.config, Seconds: (measured.end - measured.start).Seconds(), ServerCPUSeconds: measured.serverCPUSeconds}
-	report.CheckSeconds = toMillis(r.getTime()-checkStart) / 1000
-	if r.group.isHub() {
-		report.RunID, report.BackupLag = fmt.Sprintf("%08x", r.runID), measured.backupLag
-		report.mergeRecoveryPoints(measured.points, measured.start, instances)
-		r.mergeSnapshots(&report, measured, times, instances)
-		if err := report.mergeInstances(instances); err != nil {
-			return nil, err
-		}
-	}
 	report, err = broadcast(r.group, report)
 	if err != nil {
 		return nil, err
 	}
 	report.local = &LocalRecord{r.log, r.keyspace, r.group.start, measured.start}
 	return &report, nil
+}
+
+// reportLoad sets measured.points. It returns a report without checks on the hub, and an empty one elsewhere.
+func (r *runner) reportLoad(measured *timeline) (Report, error) {
+	times, err := broadcast(r.group, convertSnapshotTimes(measured.snapshots, r.group.start))
+	if err != nil {
+		return Report{}, err
+	}
+	measured.points, err = r.listRecoveryPoints(measured)
+	if err != nil {
+		return Report{}, err
+	}
+	local := instanceReport{Counts: r.countOperations(*measured), CheckResult: r.checkResult}
+	local.Histograms, err = r.encodeHistograms(*measured, times)
+	if err != nil {
+		return Report{}, err
+	}
+	instances, err := gather(r.group, local)
+	if err != nil || !r.group.isHub() {
+		return Report{}, err
+	}
+	report := Report{
+		Config: r.config, RunID: fmt.Sprintf("%08x", r.runID), Errors: measured.errors, StartTime: r.group.start.Add(measured.start).UTC(),
+		Seconds: (measured.end - measured.start).Seconds(), ServerCPUSeconds: measured.serverCPUSeconds, BackupLag: measured.backupLag,
+	}
+	for _, point := range measured.points {
+		report.RecoveryPoints = append(report.RecoveryPoints, RecoveryPointReport{ID: point.ID, CutSeconds: toMillis(point.Cut-measured.start) / 1000})
+	}
+	report.addSnapshots(*measured, times)
+	if err := report.mergeInstances(instances); err != nil {
+		return Report{}, err
+	}
+	return report, r.saveUnfinishedReport(&report)
+}
+
+func (r *runner) saveUnfinishedReport(report *Report) error {
+	if r.saveReport == nil {
+		return nil
+	}
+	return r.saveReport(report)
 }
 
 // countOperations counts throughput by reply time, so that an overloaded run reports what it achieved.
@@ -271,10 +278,6 @@ func (r *Report) mergeInstances(instances []instanceReport) error {
 		r.Merge(instance.CheckResult)
 		histogramCount = max(histogramCount, len(instance.Histograms))
 	}
-	if r.Config.Workload != WorkloadSet {
-		r.LiveLedger = r.Config.mergeChecks(instances, func(instance instanceReport) Check { return instance.LiveLedger })
-		r.Merge(r.LiveLedger.CheckResult)
-	}
 	if r.ServerCPUSeconds > 0 {
 		r.WritesPerServerCPUSecond = r.WritesPerSecond * r.Seconds / r.ServerCPUSeconds
 	}
@@ -300,7 +303,7 @@ func (r *Report) mergeInstances(instances []instanceReport) error {
 	return nil
 }
 
-func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snapshotTimes, instances []instanceReport) {
+func (r *Report) addSnapshots(measured timeline, times []snapshotTimes) {
 	toSeconds := func(instant time.Duration) float64 { return toMillis(instant-measured.start) / 1000 }
 	var holds []float64
 	for index, record := range measured.snapshots {
@@ -316,24 +319,19 @@ func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snaps
 		for _, barrier := range times[index].Barriers {
 			snapshot.BarrierSeconds = append(snapshot.BarrierSeconds, toSeconds(barrier))
 		}
-		report.AttemptCount += snapshot.AttemptCount
+		r.AttemptCount += snapshot.AttemptCount
 		if record.IsComplete {
 			snapshot.CutSeconds, snapshot.CompletionSeconds = toSeconds(times[index].Cut), toSeconds(times[index].Completion)
 			holds = append(holds, record.MaxHoldMillis)
 			if snapshot.AttemptCount == 1 {
-				report.FirstAttemptCount++
+				r.FirstAttemptCount++
 			}
 		}
-		if record.IsComplete && r.target.OpenSnapshot != nil {
-			snapshot.Check = r.config.mergeChecks(instances, func(instance instanceReport) Check { return instance.Checks[index] })
-			report.CheckedCount++
-			report.Merge(snapshot.Check.CheckResult)
-		}
-		report.Snapshots = append(report.Snapshots, snapshot)
+		r.Snapshots = append(r.Snapshots, snapshot)
 	}
-	report.CompleteCount = len(holds)
+	r.CompleteCount = len(holds)
 	if len(holds) > 0 {
 		slices.Sort(holds)
-		report.MedianHoldMillis, report.MaxHoldMillis = holds[len(holds)/2], holds[len(holds)-1]
+		r.MedianHoldMillis, r.MaxHoldMillis = holds[len(holds)/2], holds[len(holds)-1]
 	}
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,6 +32,8 @@ type runner struct {
 	config         Config
 	target         Target
 	group          *group
+	cuts           *cutReader
+	saveReport     func(*Report) error
 	reportProgress func(format string, arguments ...any)
 
 	runID    uint32
@@ -56,6 +59,8 @@ type timeline struct {
 	backupLag            Latency // on the hub
 	readKeyCount         int64
 	serverCPUSeconds     float64 // on the hub
+	// errors has the failures that left a part of the run undone, on the hub.
+	errors []string
 }
 
 // snapshotRecord is a snapshot with this instance's times that enclose its request and its outcome.
@@ -65,13 +70,13 @@ type snapshotRecord struct {
 }
 
 // Run performs one instance's part of a run, and returns the merged report of all instances.
-// Violations and FAILED snapshots are in the report; an error means that the run did not finish.
+// Violations, FAILED snapshots and unanswered requests are in the report; an error means that the run did not finish.
 // reportProgress is called concurrently.
 func Run(ctx context.Context, config Config, instance Instance, target Target, reportProgress func(format string, arguments ...any)) (*Report, error) {
 	if err := errors.Join(config.Validate(), instance.Validate(config.InstanceCount)); err != nil {
 		return nil, err
 	}
-	r := &runner{config: config, target: target, reportProgress: reportProgress, log: new(history.Log)}
+	r := &runner{config: config, target: target, saveReport: instance.SaveReport, reportProgress: reportProgress, log: new(history.Log)}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	defer r.cancel(nil)
 	report, err := r.run(instance)
@@ -86,6 +91,7 @@ func (r *runner) run(instance Instance) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.cuts = newCutReader(r.group, r.target)
 	if err := r.agreeOnRun(); err != nil {
 		return nil, err
 	}
@@ -180,19 +186,8 @@ func (r *runner) measure() (measured timeline, err error) {
 	initialReadKeyCount, initialCPU := r.readKeyCount.Load(), r.readServerCPU()
 	r.sleepUntil(measured.quietEnd, "load without snapshots")
 	measured.end = measured.quietEnd
-	for index := range r.config.SnapshotCount {
-		// The first barrier window must not reach into the quiet period.
-		delay := barrierWindowRadius
-		if index > 0 {
-			delay = r.config.SnapshotInterval
-		}
-		r.sleepUntil(r.getTime()+delay, fmt.Sprintf("snapshot %d of %d", index+1, r.config.SnapshotCount))
-		record, err := r.takeSnapshot()
-		if err != nil {
-			return measured, err
-		}
-		measured.snapshots = append(measured.snapshots, record)
-		measured.end = record.responseTime + 2*barrierWindowRadius
+	if err := r.takeSnapshots(&measured); err != nil {
+		return measured, err
 	}
 	r.sleepUntil(measured.end, "finishing")
 	r.stopTime.Store(int64(measured.end + cooldown))
@@ -201,17 +196,48 @@ func (r *runner) measure() (measured timeline, err error) {
 	return measured, r.ctx.Err()
 }
 
+// takeSnapshots extends measured by each snapshot. It stops at the first request without an outcome.
+func (r *runner) takeSnapshots(measured *timeline) error {
+	ctx := r.ctx
+	if r.config.MaxDuration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, r.group.start.Add(measured.start+r.config.MaxDuration), fmt.Errorf("the maximum duration of %v has passed", r.config.MaxDuration))
+		defer cancel()
+	}
+	for index := range r.config.SnapshotCount {
+		// The first barrier window must not reach into the quiet period.
+		delay := barrierWindowRadius
+		if index > 0 {
+			delay = r.config.SnapshotInterval
+		}
+		description := fmt.Sprintf("snapshot %d of %d", index+1, r.config.SnapshotCount)
+		r.sleepUntil(r.getTime()+delay, description)
+		record, err := r.takeSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		measured.end = record.responseTime + 2*barrierWindowRadius
+		if record.Error == "" || len(record.Attempts) > 0 {
+			measured.snapshots = append(measured.snapshots, record)
+		}
+		if record.Error != "" {
+			measured.errors = append(measured.errors, "take "+description+": "+record.Error)
+			break
+		}
+	}
+	return nil
+}
+
 // takeSnapshot orders the request and the outcome against every instance's history by messages.
-func (r *runner) takeSnapshot() (record snapshotRecord, err error) {
+func (r *runner) takeSnapshot(ctx context.Context) (record snapshotRecord, err error) {
 	record.requestTime = r.getTime()
 	if err := errors.Join(r.ctx.Err(), r.group.synchronize()); err != nil {
 		return record, err
 	}
 	if r.group.isHub() {
 		record.requestTime = r.getTime()
-		record.Snapshot, err = r.target.TakeSnapshot(r.ctx)
-		if err != nil {
-			return record, fmt.Errorf("take a snapshot: %w", err)
+		if record.Snapshot, err = r.target.TakeSnapshot(ctx); err != nil {
+			record.Error = cmp.Or(context.Cause(ctx), err).Error()
 		}
 	}
 	record.Snapshot, err = broadcast(r.group, record.Snapshot)

@@ -44,7 +44,7 @@ type task struct {
 
 func newTask(runner *runner, onEnd func(*clusterclient.Batch, *task)) *task {
 	t := &task{runner: runner, onEnd: onEnd}
-	t.request.OnDone = t.finish
+	t.request.OnDone, t.request.Cancelled = t.finish, runner.ctx.Done()
 	return t
 }
 

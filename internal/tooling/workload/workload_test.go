@@ -154,8 +154,10 @@ func TestRunEndsAtOnceWhenAnotherInstanceLeaves(t *testing.T) {
 		leave()
 		request.OnDone(batch, resp.Reply{Kind: resp.KindSimpleString}, nil)
 	}}
-	go func() { _, _ = Run(leavingContext, config, Instance{1, address}, target, func(string, ...any) {}) }()
-	_, err := Run(clustertest.NewContext(t), config, Instance{0, address}, target, func(string, ...any) {})
+	go func() {
+		_, _ = Run(leavingContext, config, Instance{Index: 1, HubAddress: address}, target, func(string, ...any) {})
+	}()
+	_, err := Run(clustertest.NewContext(t), config, Instance{HubAddress: address}, target, func(string, ...any) {})
 	if err == nil || !strings.Contains(err.Error(), "instance 1 left the run") {
 		t.Fatalf("error = %v, expected it to name instance 1", err)
 	}

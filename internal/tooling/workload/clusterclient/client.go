@@ -63,6 +63,8 @@ type Request struct {
 	IsRead   bool      // reads have their own connections, so they never queue behind a write
 	Affinity uint32    // selects one of a node's connections
 	Deadline time.Time // no resend starts after it
+	// Cancelled, once closed, ends the resends as Deadline does. It may be nil.
+	Cancelled <-chan struct{}
 	// OnDone receives the final reply, or the last error if the deadline passed. It must not
 	// block. It may send with batch, which the caller flushes. The reply is valid during the call.
 	OnDone func(batch *Batch, reply resp.Reply, err error)
@@ -71,6 +73,15 @@ type Request struct {
 	IsAmbiguous bool
 	// RetryCount is the number of sends after the first.
 	RetryCount int
+}
+
+func (r *Request) isAbandoned() bool {
+	select {
+	case <-r.Cancelled:
+		return true
+	default:
+		return time.Now().After(r.Deadline)
+	}
 }
 
 // Batch collects the connections that one goroutine has queued requests on. The zero value is empty.
@@ -208,7 +219,7 @@ func (c *Client) retry(request *Request, cause error) {
 		switch {
 		case c.ctx.Err() != nil:
 			request.OnDone(&batch, resp.Reply{}, ErrClosed)
-		case time.Now().After(request.Deadline):
+		case request.isAbandoned():
 			request.OnDone(&batch, resp.Reply{}, cause)
 		default:
 			c.route(&batch, request)

@@ -253,20 +253,25 @@ func (c *Client) CountKeys(ctx context.Context) (int64, error) {
 	return 0, fmt.Errorf("the number of keys does not settle: %v", counts)
 }
 
-func (c *Client) sumLeaderKeyCounts(ctx context.Context) (keyCount int64, err error) {
+func (c *Client) sumLeaderKeyCounts(ctx context.Context) (int64, error) {
 	ranges, err := c.fetchSlots(ctx, c.selectResponsiveNode().address, replyTimeout)
 	if err != nil {
 		return 0, err
 	}
+	// A node's first DBSIZE starts to read its keys, so all nodes get one even if some fail.
+	var total atomic.Int64
+	var calls errgroup.Group
 	isCounted := make(map[string]bool)
 	for _, slots := range ranges {
 		if !isCounted[slots.address] {
-			reply, err := c.Call(ctx, slots.address, "DBSIZE")
-			if err != nil {
-				return 0, err
-			}
-			keyCount, isCounted[slots.address] = keyCount+reply.Integer, true
+			isCounted[slots.address] = true
+			calls.Go(func() error {
+				reply, err := c.Call(ctx, slots.address, "DBSIZE")
+				total.Add(reply.Integer)
+				return err
+			})
 		}
 	}
-	return keyCount, nil
+	err = calls.Wait()
+	return total.Load(), err
 }

@@ -157,6 +157,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Scale on separate machines](scale-on-separate-machines.md)
 - [The payment load on 24 to 100 servers](payment-load-at-scale.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
+- [The full-size run as one command](full-size-run.md)
 - [400 servers did not carry 500,000 transfers a second](collapse-at-400-servers.md)
 - [Membership at 400 and 1,000 nodes on one machine](membership-at-scale.md)
 - [Why 1,000 local processes stopped starting](link-probe-storm.md)

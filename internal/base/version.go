@@ -11,8 +11,12 @@ type ClusterVersion uint8
 const MaxClusterVersion ClusterVersion = 6
 
 // MinClusterVersion is the lowest version in which this build takes part. Data of
-// an earlier version is read as MinClusterVersion, so all nodes of such a cluster must stop for the upgrade.
+// an earlier version is read as MinClusterVersion.
 const MinClusterVersion ClusterVersion = 3
+
+// MinPeerVersion is the cluster version of release 0.3.1. This build connects to no node that does not support it,
+// so all nodes of an earlier release must stop for the upgrade.
+const MinPeerVersion ClusterVersion = 5
 
 // CheckSupport returns an error that wraps ErrUnknownVersion unless this build supports v.
 func (v ClusterVersion) CheckSupport() error {

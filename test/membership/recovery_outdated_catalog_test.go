@@ -89,11 +89,7 @@ func TestPruneWorksAfterAnUnfinalizedClusterHasAdoptedAMissedSnapshot(t *testing
 	c := clustertest.Start(t, devcluster.Options{Binary: clustertest.BuildRelease(t, clustertest.Release021)})
 	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
 	binary := clustertest.BuildBinary(t)
-	for _, node := range c.Nodes() {
-		node.Command[0] = binary
-		c.Must(node.Restart())
-		c.MustBecomeHealthy()
-	}
+	c.MustUpgradeAllAtOnce(binary)
 	c.MustCreateSnapshot()
 	c.MustCreateSnapshot() // Node 3 then has the first.
 	killNodes(c, 3)

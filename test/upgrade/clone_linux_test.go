@@ -56,7 +56,11 @@ func TestVolumeCloneWithoutAStoredNameLosesNoWriteAtTheAddressOfItsOriginal(t *t
 	}
 
 	clone.Kill()
-	original.Kill()
+	c.KillNodes()
+	for _, node := range c.Nodes()[:2] {
+		node.Command[0] = clone.Command[0]
+		c.Must(node.Start())
+	}
 	clone.Command = sameAddressCommand
 	c.Must(clone.Start())
 	testkit.WaitUntil(t, "the quarantine of the outdated clone", func() bool { return hasLogged("quarantined this node") })

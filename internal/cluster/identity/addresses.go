@@ -89,7 +89,7 @@ func (b *addressBook) checkOwnAddress(ctx context.Context) waitReason {
 	switch {
 	case err == nil && process == b.Incarnation:
 		return ""
-	case err == nil, errors.Is(err, transport.ErrNoHandler), errors.Is(err, transport.ErrOtherCluster):
+	case err == nil, errors.Is(err, transport.ErrIncompatibleVersion), errors.Is(err, transport.ErrOtherCluster):
 		return reasonOtherProcess
 	case len(current.Nodes) == 1, !current.ClusterVersion.Supports(base.FeatureStartClaims):
 		return "" // No other node can make the following call.

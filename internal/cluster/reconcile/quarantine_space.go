@@ -17,7 +17,7 @@ import (
 
 const quarantineSpaceInterval = 2 * time.Second
 
-// anyMajority as majorityRequest.Excluded also accepts a majority that lags or lacks disk space. Release 0.3.0 still needs a current one.
+// anyMajority as majorityRequest.Excluded also accepts a majority that lags or lacks disk space.
 const anyMajority base.NodeID = 0
 
 // majorityMethod reports whether the callee leads Group, and a majority of it is intact and current without the node Excluded.

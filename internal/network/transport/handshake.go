@@ -45,7 +45,10 @@ func (r versionRange) encode() []byte { return []byte{byte(r.min), byte(r.max)} 
 // checkPeer reads the peer's range, and fails decoder with ErrIncompatibleVersion unless it overlaps r.
 func (r versionRange) checkPeer(decoder *base.Decoder) {
 	peer := versionRange{base.ClusterVersion(decoder.ReadUint8()), base.ClusterVersion(decoder.ReadUint8())}
-	if max(r.min, peer.min) > min(r.max, peer.max) {
+	if decoder.Err() == nil && peer.max < base.MinPeerVersion {
+		decoder.FailWith(fmt.Errorf("the peer runs a release before 0.3.1, with cluster versions up to %d; upgrade every node to 0.3.1 and finalize that first, "+
+			"or stop all nodes and start them with this release: %w", peer.max, ErrIncompatibleVersion))
+	} else if max(r.min, peer.min) > min(r.max, peer.max) {
 		decoder.FailWith(fmt.Errorf("the peer supports cluster versions %d to %d, and this node %d to %d: %w", peer.min, peer.max, r.min, r.max, ErrIncompatibleVersion))
 	}
 }

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	testVersions = versionRange{base.MinClusterVersion, base.MaxClusterVersion}
+	testVersions = versionRange{base.MinPeerVersion, base.MaxClusterVersion}
 	emptyMethod  = Method[struct{}, struct{}]{Name: "empty"}
 )
 

@@ -155,7 +155,7 @@ func (t *Transport) SetIdentity(clusterID string, node base.NodeID) {
 
 // SetClusterVersion makes later handshakes refuse peers that support only versions below version.
 func (t *Transport) SetClusterVersion(version base.ClusterVersion) {
-	t.versions.Store(&versionRange{max(version, base.MinClusterVersion), base.MaxClusterVersion})
+	t.versions.Store(&versionRange{max(version, base.MinPeerVersion), base.MaxClusterVersion})
 }
 
 func (t *Transport) getVersions() versionRange { return *t.versions.Load() }

@@ -23,7 +23,7 @@ const stateMethod = "transfer.state"
 
 var estimateMethod = transport.Method[estimateRequest, estimate]{Name: "transfer.estimate"}
 
-// stateBytesMethod returns the stored size of a group without its changes. A peer of release 0.3.0 lacks it.
+// stateBytesMethod returns the stored size of a group without its changes.
 var stateBytesMethod = transport.Method[base.GroupID, int64]{Name: "transfer.state_bytes"}
 
 // selection names the changes of Group after AfterIndex, or its complete state if AfterIndex is 0.
@@ -35,8 +35,7 @@ type selection struct {
 // estimateRequest is the selection that the receiver asks for.
 type estimateRequest struct {
 	selection
-	// IsHistoryChecked is set if the receiver has found its entry at AfterIndex in the sender's log. Release 0.3.0 neither
-	// sets it nor permits that check, so it never receives the field.
+	// IsHistoryChecked is set if the receiver has found its entry at AfterIndex in the sender's log.
 	IsHistoryChecked bool `json:",omitempty"`
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// watchEndMethod is also called before base.FeatureExecDigests. A leader of release 0.3.0 refuses it, and keeps the watch.
+// watchEndMethod is also called before base.FeatureExecDigests.
 var watchEndMethod = transport.Method[kv.WatchEnd, struct{}]{Name: "kv.end_watch"}
 
 func (n *Node) serveWatchEnds() {

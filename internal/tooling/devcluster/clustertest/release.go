@@ -7,19 +7,22 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// Release is an earlier release from which the upgrade rolls.
+// Release is an earlier release.
 type Release struct {
 	Name, Commit   string
 	ClusterVersion base.ClusterVersion
 }
 
-// The releases from which the upgrade rolls.
+// The upgrade rolls only from Release031. A cluster of the others must stop for it.
 var (
 	Release021 = Release{"0.2.1", "d1f43de238824803c9aad349c1c79815c86247e3", 3}
 	Release030 = Release{"0.3.0", "7d3558d65689896d202e6fcaa2600bda7b0e86fb", 4}
+	Release031 = Release{"0.3.1", "feef6feed2320c7fd817e6d0169541eb53f9ad5c", 5}
 )
 
 // BuildRelease returns the path of cmd/stillpoint as release had it. The first
@@ -31,6 +34,20 @@ func BuildRelease(t testing.TB, release Release) string {
 		t.Fatalf("build commit %s: %v", release.Commit, err)
 	}
 	return path
+}
+
+// MustUpgradeAllAtOnce stops every running node, and then starts all nodes with binary.
+func (c *Cluster) MustUpgradeAllAtOnce(binary string) {
+	c.t.Helper()
+	var stops errgroup.Group
+	for _, node := range c.Nodes() {
+		if node.Command[0] = binary; node.IsRunning() {
+			stops.Go(node.Terminate)
+		}
+	}
+	c.Must(stops.Wait())
+	c.Must(c.StartNodes())
+	c.MustBecomeHealthy()
 }
 
 func buildCommit(moduleRoot, commit, sourceDirectory string) (string, error) {

@@ -23,7 +23,7 @@ After any damage, the replica's tables are linked beside the dump before the era
 A table of 16 MiB with a bad footer and 64 bad pages takes 13 to 19 s of processor time, against 0.6 s without the search. The search cannot be cancelled.
 
 **Limits.** Each failed block can cost a pass over the file, so the search ends after 64 of them in one table. Its file stays, and the older values in the remaining range are marked.
-`TestKnownIssueSalvageGivesUpATableWithoutAnIndexAfterManyDamagedBlocks` shows it.
+[Bug 3142](3142-salvage-gave-up-after-64-blocks.md) removed that limit.
 Bugs [2690](2690-dump-drops-the-log-after-an-unreadable-entry.md) and [2691](2691-dump-does-not-mark-the-keys-of-a-lost-vote.md) cover a damaged log and a damaged vote.
 
 **Tests.** On real processes, `TestDumpHasTheIntactKeysBehindASparseDamagedBlock` and `TestDumpHasTheIntactKeysBetweenTwoDamagedBlocks`. In storage, `TestSalvageLosesOnlyTheKeysOfDamagedDataBlocks`, which flips bits throughout

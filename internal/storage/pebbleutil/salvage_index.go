@@ -3,10 +3,8 @@ package pebbleutil
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"math"
 	"syscall"
@@ -51,12 +49,17 @@ func rebuildIndex(file reopenedFile) (index rebuiltIndex, damage error) {
 		return index, err
 	}
 	defer opened.Close()
+	info, err := opened.Stat()
+	if err != nil {
+		return index, err
+	}
+	meter := blockMeter{file: opened, fileBytes: info.Size()}
 	var lastKey []byte
-	for offset, failureCount := int64(0), 0; failureCount < maxSearchCount; {
-		located := locatedBlock{offset: offset, isAfterDamage: failureCount > 0}
+	for offset, isAfterDamage := int64(0), false; offset < meter.fileBytes; {
+		located := locatedBlock{offset: offset, isAfterDamage: isAfterDamage}
 		var versions []keyVersion
 		isDataBlock := false
-		if located.byteCount, err = measureBlock(newReaderFrom(opened, offset)); err == nil {
+		if located.byteCount, err = meter.measureBlock(offset, isAfterDamage); err == nil {
 			versions, isDataBlock, err = located.readVersions(file)
 		}
 		switch {
@@ -67,7 +70,7 @@ func rebuildIndex(file reopenedFile) (index rebuiltIndex, damage error) {
 				index.blocks = append(index.blocks, located)
 			}
 			continue
-		case err == nil && failureCount == 0:
+		case err == nil && !isAfterDamage:
 			index.isComplete = true
 			return index, nil
 		case err == nil, errors.Is(err, io.EOF):
@@ -76,7 +79,7 @@ func rebuildIndex(file reopenedFile) (index rebuiltIndex, damage error) {
 		case !errors.Is(damage, syscall.EIO):
 			damage = err
 		}
-		failureCount++
+		isAfterDamage = true
 		if offset, err = findBlockStart(opened, offset+1); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -88,23 +91,6 @@ func rebuildIndex(file reopenedFile) (index rebuiltIndex, damage error) {
 
 func newReaderFrom(file io.ReaderAt, offset int64) *bufio.Reader {
 	return bufio.NewReaderSize(io.NewSectionReader(file, offset, math.MaxInt64-offset), pageBytes)
-}
-
-// measureBlock consumes the shortest prefix of contents that ends with the checksum of its other bytes, and returns its length.
-func measureBlock(contents *bufio.Reader) (byteCount int64, err error) {
-	var checksum uint32
-	for {
-		next, err := contents.Peek(1 + crc32.Size)
-		if err != nil {
-			return 0, err
-		}
-		checksum, byteCount = crc32.Update(checksum, castagnoliTable, next[:1]), byteCount+1
-		if maskChecksum(checksum) == binary.LittleEndian.Uint32(next[1:]) {
-			_, err := contents.Discard(len(next))
-			return byteCount + crc32.Size, err
-		}
-		_, _ = contents.Discard(1) // The byte is buffered.
-	}
 }
 
 // readVersions returns the newest version of each key whose newest version in the table is in the block. With isAfterDamage, it omits

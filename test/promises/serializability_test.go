@@ -66,11 +66,19 @@ func (t *tuple) buildRandomCommand(token string) []string {
 		command = append(command, chooseOperation("SET key value", "DEL key", "INCRBY key delta", "INCRBY key delta", "INCRBY key delta", "INCRBY key delta",
 			"PEXPIRE key ttl", "PEXPIRE key ttl", "PEXPIRE key 0")...)
 		if rand.N(2) == 0 {
-			command = append(command, chooseOperation("IFEQ key value", "IFNE key value", "IFEXISTS key", "IFABSENT key",
+			command = addOperation(command, chooseOperation("IFEQ key value", "IFNE key value", "IFEXISTS key", "IFABSENT key",
 				"IFGE key delta", "IFGE key delta", "IFLE key value", "IFLE key value")...)
 		}
 	}
 	return command
+}
+
+// addOperation appends an operation to a TXN, except that an IFGE or IFLE goes first, because it must not follow an INCRBY of its key.
+func addOperation(command []string, operation ...string) []string {
+	if operation[0] == "IFGE" || operation[0] == "IFLE" {
+		return slices.Insert(command, 2, operation...)
+	}
+	return append(command, operation...)
 }
 
 func (w *workload) stepTuple(c *client) {
@@ -113,7 +121,7 @@ func (w *workload) stepExpiringIncrements(c *client) {
 	for index := range 2 + rand.N(4) {
 		command := []string{"TXN", "", "INCRBY", key, strconv.Itoa(2 << index)}
 		for range rand.N(3) {
-			command = append(command, []string{"IFGE", "INCRBY"}[rand.N(2)], current.Keys[rand.N(tupleKeyCount)], "0")
+			command = addOperation(command, []string{"IFGE", "INCRBY"}[rand.N(2)], current.Keys[rand.N(tupleKeyCount)], "0")
 		}
 		commands = append(commands, command)
 	}

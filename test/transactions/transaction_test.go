@@ -22,6 +22,8 @@ const (
 	payment         = "TXN pay:1 IFGE acct:1 500 INCRBY acct:1 -500 INCRBY acct:2 500"
 	refusedPayment  = "TXN pay:2 INCRBY acct:2 900 IFGE acct:1 900 INCRBY acct:1 -900"
 	refusal         = "GUARDFAILED IFGE acct:1 900 (operation 2)"
+	paymentWithFee  = "TXN pay:3 IFGE acct:1 200 INCRBY acct:1 -200 IFGE acct:1 200 INCRBY acct:1 -200"
+	misplacedGuard  = "ERR IFGE acct:1 200 (operation 3) follows an INCRBY of its key, but guards see the state before the transaction; put guards first, and guard the sum of several debits"
 	mismatchedReply = "IDCONFLICT committed with different operations; the first transaction with this id was applied, and this one was not"
 )
 
@@ -30,6 +32,7 @@ func TestOutcomesSurviveFailoverAndRestore(t *testing.T) {
 	c.expect("TXN open SET acct:1 800 SET name text SET max 9223372036854775807", "OK")
 	c.expect(payment, "OK")
 	c.expect(refusedPayment, refusal)
+	c.expect(paymentWithFee, misplacedGuard)
 	c.expect("TXN e1 SET lost 1 INCRBY name 1", "ERR value is not an integer or out of range")
 	c.expect("TXN e2 SET lost 1 INCRBY max 1", "ERR increment or decrement would overflow")
 	c.expect("TXN {name} IFEQ name text DEL name IFABSENT {name}2", "OK")
@@ -38,6 +41,8 @@ func TestOutcomesSurviveFailoverAndRestore(t *testing.T) {
 		t.Helper()
 		c.expect(payment, "OK")
 		c.expect(refusedPayment, refusal)
+		c.expect("TXNSTATUS pay:3", "FAILED")
+		c.expect(paymentWithFee, misplacedGuard)
 		c.expect("TXN pay:1 INCRBY acct:2 500", mismatchedReply)
 		c.expect("GET acct:1", "1300")
 		c.expect("GET acct:2", "500")

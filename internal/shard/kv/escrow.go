@@ -47,6 +47,11 @@ func (e *evaluation) addError(operation *Operation, reply Reply) {
 }
 
 func (e *evaluation) addFalseGuard(operation *Operation) {
+	e.addFailure(operation, uint64(operation.position), []byte("GUARDFAILED "+formatGuard(operation, int(operation.position))))
+}
+
+// formatGuard names operation, which has the index position in its TXN, in an error reply.
+func formatGuard(operation *Operation, position int) string {
 	syntax := TransactionSyntaxes[findSyntaxIndex(operation)]
 	guard := syntax.Name + " " + formatArgument(operation.Key)
 	if syntax.HasValue {
@@ -54,7 +59,7 @@ func (e *evaluation) addFalseGuard(operation *Operation) {
 	} else if syntax.HasInteger {
 		guard += " " + strconv.FormatInt(operation.Integer, 10)
 	}
-	e.addFailure(operation, uint64(operation.position), fmt.Appendf(nil, "GUARDFAILED %s (operation %d)", guard, operation.position+1))
+	return fmt.Sprintf("%s (operation %d)", guard, position+1)
 }
 
 // formatArgument returns a short, printable form of a key or value. The result is stored, so it

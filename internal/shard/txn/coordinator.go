@@ -115,6 +115,10 @@ func (c *coordinator) tryStart(job *Transaction) {
 	isExecuted := job.isSingleShard() && c.visitPredecessors(job, func(earlier *Transaction, _ base.GroupID) bool { return earlier.phase == phaseExecuting })
 	isExecuted = isExecuted && job.canFollowIncrementsInLog()
 	c.planAttempt(job)
+	if job.orderFailure != nil && c.getClusterVersion().Supports(base.FeatureGuardOrder) {
+		// The attempt requests no vote. The log of the home orders its failure with every other send of the id.
+		job.failure, isExecuted = job.orderFailure, false
+	}
 	if !isExecuted && !c.mayStart(job) {
 		return
 	}

@@ -49,7 +49,7 @@ func TestPipelinedIncrementsKeepTheirOrderAcrossAnExpiry(t *testing.T) {
 				case 0:
 					operations, expectedKind = append(operations, newOperation(kv.CodeIfAtLeast, "{b}absent", 1)), kv.ReplyError
 				case 1:
-					operations = append(operations, newOperation(kv.CodeIfAtLeast, "a", 0))
+					operations = slices.Insert(operations, 0, newOperation(kv.CodeIfAtLeast, "a", 0))
 				case 2:
 					operations[0] = newOperation(kv.CodeIfAtLeast, "{a}count", appliedCount)
 				}
@@ -58,8 +58,8 @@ func TestPipelinedIncrementsKeepTheirOrderAcrossAnExpiry(t *testing.T) {
 				}
 				if expectedKind == kv.ReplyStatus {
 					appliedCount++
-					if operations[0].Code == kv.CodeIncrement {
-						prefixSums, appliedSum = append(prefixSums, appliedSum), appliedSum+operations[0].Integer
+					if string(operations[0].Key) == "a" {
+						prefixSums, appliedSum = append(prefixSums, appliedSum), appliedSum+1<<sentCount
 					}
 				}
 				// A connection has one coordinator, which here leads one shard.

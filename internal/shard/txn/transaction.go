@@ -50,6 +50,8 @@ type Transaction struct {
 	// parts is in ascending order of shards, and slots has the distinct slots of the keys.
 	parts []part
 	slots []base.Slot
+	// orderFailure is the result of kv.CheckGuardOrder.
+	orderFailure *kv.Result
 
 	phase                  phase
 	isRunnable, isAnswered bool
@@ -191,6 +193,7 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []
 	hash, data := sha256.Sum256(encoded), append(data, id...)
 	t.group, t.id, t.idHash, t.digest = group, data[:len(id):len(id)], maphash.Bytes(idSeed, id), record.Digest(hash[:len(record.Digest{})])
 	t.parts, t.slots, t.key.Slot = t.firstParts[:0], t.firstSlots[:0], base.ComputeSlot(id)
+	t.orderFailure = kv.CheckGuardOrder(operations)
 	partStart := 0
 	for index, next := range locations {
 		if index == 0 || next.slot != locations[index-1].slot {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -39,7 +40,7 @@ type Request struct {
 	// Replies has one element for each operation if Err is nil.
 	Replies []Reply
 	// Err is an error of package multiraft or of Order, ErrLoading, ErrConflict, ErrWatchFailed,
-	// ErrUnfinishedWatch, ErrRepeatedExec or an I/O error.
+	// ErrUnfinishedWatch, ErrRepeatedExec, pace.ErrOverloaded or an I/O error.
 	Err error
 
 	service    *Service
@@ -205,6 +206,8 @@ func (p *proposedRequest) Complete() {
 		request.finish(err)
 	case result.Status == StatusWaiting:
 		request.service.addWaitingRequest(request, result.Number)
+	case result.Status == StatusConflict: // The queue of the shard is full.
+		request.finish(pace.ErrOverloaded)
 	default:
 		request.finishWithResult(result)
 	}

@@ -88,6 +88,17 @@ func (t *waiterTable) find(key AttemptKey) *waiter {
 	return t.byAttempt[key]
 }
 
+// isBehindTransaction reports whether a transaction holds a key of the waiter with sequence, or is the next to take one.
+// It is safe for concurrent use.
+func (t *waiterTable) isBehindTransaction(sequence uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queued := t.bySequence[sequence]
+	return queued != nil && slices.ContainsFunc(queued.locks, func(keyLock *lock) bool {
+		return keyLock.firstHolder != nil || keyLock.queue[0].command.kind == commandActions
+	})
+}
+
 // listSequences returns the sequences of all waiters in ascending order.
 func (t *waiterTable) listSequences() []uint64 { return slices.Sorted(maps.Keys(t.bySequence)) }
 

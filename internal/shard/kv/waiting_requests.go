@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,12 +10,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-// conflictTimeout is when a write that waits for an intent is cancelled. It leaves time for the
-// cancellation to commit within the 100 ms that a write may be delayed.
-const conflictTimeout = 85 * time.Millisecond
+const (
+	// conflictTimeout is when a write that waits for an intent is cancelled. It leaves time for the
+	// cancellation to commit within the 100 ms that a write may be delayed.
+	conflictTimeout = 85 * time.Millisecond
+	// backlogTimeout is when a write that waits only because of maxEntryOutputBytes is cancelled. It is below
+	// the 300 ms after which the search for orphans can cancel it without a cause.
+	backlogTimeout = 250 * time.Millisecond
+	// backlogCheckInterval is how soon such a write is cancelled if a transaction then takes its key.
+	backlogCheckInterval = 20 * time.Millisecond
+)
 
 var (
 	waitingWriteCounter = promauto.NewCounter(prometheus.CounterOpts{
@@ -54,6 +63,8 @@ type waiterKey struct {
 type waitingRequest struct {
 	request *Request
 	result  Result
+	// cause is why the request is being cancelled, or nil.
+	cause error
 }
 
 // SetTransactionHandler must be called before the first shard serves.
@@ -92,7 +103,7 @@ func (s *Service) addWaitingRequest(request *Request, sequence uint64) {
 	waitingWriteCounter.Inc()
 	timeout := conflictTimeout - time.Since(request.submitTime)
 	if early := s.takeOrAddWaiting(waiterKey{request.Group, sequence}, &waitingRequest{request: request}, timeout); early != nil {
-		request.finishWaiting(early.result)
+		request.finishWaiting(early.result, nil)
 	}
 }
 
@@ -108,6 +119,13 @@ func (s *Service) checkWaitingRequests(deadline time.Duration) {
 		if entry == nil || entry.request == nil {
 			delete(s.waiting, key)
 		} else if remaining := multiraft.DecisionTimeout - time.Since(entry.request.submitTime); remaining > 0 {
+			if entry.cause == nil {
+				entry.cause = s.findCancellationCause(key, entry.request)
+			}
+			if entry.cause == nil {
+				s.scheduleCheckLocked(key, backlogCheckInterval)
+				continue
+			}
 			s.scheduleCheckLocked(key, min(2*conflictTimeout, remaining))
 			cancellations = append(cancellations, &multiraft.Proposal{
 				Group: key.group, Command: SetCommandVersion(EncodeCancelCommand(key.sequence)),
@@ -127,6 +145,17 @@ func (s *Service) checkWaitingRequests(deadline time.Duration) {
 	}
 }
 
+// findCancellationCause returns why request, which has waited for conflictTimeout, must not wait any longer, or nil.
+func (s *Service) findCancellationCause(key waiterKey, request *Request) error {
+	if local := s.getShard(key.group); local == nil || local.waiters.isBehindTransaction(key.sequence) {
+		return ErrConflict
+	}
+	if time.Since(request.submitTime) >= backlogTimeout {
+		return pace.ErrOverloaded
+	}
+	return nil
+}
+
 // handleEvents also runs on a former leader, so a request gets its result after a hand-over too.
 func (s *Service) handleEvents(group base.GroupID, events Events) {
 	for _, resumed := range events.Resumed {
@@ -135,7 +164,7 @@ func (s *Service) handleEvents(group base.GroupID, events Events) {
 		}
 		entry := s.takeOrAddWaiting(waiterKey{group, resumed.Sequence}, &waitingRequest{result: resumed.Result}, multiraft.DecisionTimeout)
 		if entry != nil && entry.request != nil {
-			entry.request.finishWaiting(resumed.Result)
+			entry.request.finishWaiting(resumed.Result, entry.cause)
 		}
 	}
 	if handler := s.transactionHandler.Load(); handler != nil {
@@ -143,9 +172,12 @@ func (s *Service) handleEvents(group base.GroupID, events Events) {
 	}
 }
 
-func (r *Request) finishWaiting(result Result) {
-	if result.Status == StatusConflict {
-		cancelledWriteCounter.Inc()
+// finishWaiting takes the cause of the waitingRequest, which is nil if a later term has refused it.
+func (r *Request) finishWaiting(result Result, cause error) {
+	if result.Status != StatusConflict {
+		r.finishWithResult(result)
+		return
 	}
-	r.finishWithResult(result)
+	cancelledWriteCounter.Inc()
+	r.finish(cmp.Or(cause, multiraft.ErrNotProposed))
 }

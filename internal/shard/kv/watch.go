@@ -3,10 +3,13 @@ package kv
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
+
+var errWatchTableFull = fmt.Errorf("%w: the shard has reached its limit of watches", multiraft.ErrNotProposed)
 
 // Watch is a client's reference to the state of one WATCH command.
 type Watch struct {
@@ -58,6 +61,8 @@ func (s *Service) AddWatch(group base.GroupID, keys [][]byte, owner *WatchOwner)
 	local.releaseWatches(local.watchClaims.finishCall(callNumber, result.Number))
 	if errors.Is(err, multiraft.ErrUnknown) {
 		err = multiraft.ErrNotProposed // A watch changes no key, so a retry is safe.
+	} else if result.Status == StatusConflict {
+		err = errWatchTableFull
 	}
 	return Watch{group: group, sequence: result.Number, term: term, keys: watched.keys, hasOwner: owner != nil}, cmp.Or(err, ConvertStatus(result.Status))
 }

@@ -46,6 +46,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Restore from checkpoints](checkpoints.md)
 - [Checks after a restore](checks-after-a-restore.md)
 - [Cuts after a restore](cuts-after-a-restore.md)
+- [Volume snapshots of different instants beside a shard that is down](unaligned-volumes-beside-a-lost-shard.md)
 - [A cluster that starts with a restore](initial-restore.md)
 
 ## Transactions
@@ -61,6 +62,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [An EXEC without its WATCH](exec-without-its-watch.md)
 - [Reads beside a frozen node](reads-beside-a-straggler.md)
 - [TXNSTATUS](transaction-status.md)
+- [Refusing a guard that follows an increment](misplaced-guards.md)
 
 ## The cost of a write
 
@@ -193,5 +195,6 @@ Each file records one decision: the problem, the options with their figures, and
 - [The single runs of 373704a](runs-of-0.2.md)
 - [A review of the speed work before 0.2](review-of-0.2.md)
 - [0.3 against 0.2.1](runs-of-0.3.md)
+- [The upgrade rolls only from 0.3.1](upgrade-from-0.3.1.md)
 - [The unreleased work that followed 0.3.0](work-after-0.3.0.md)
 - [What the fixes of 0.3.1 cost](cost-of-0.3.1.md)

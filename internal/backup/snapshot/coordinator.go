@@ -142,7 +142,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	}
 	var down []base.NodeID
 	for _, node := range topology.Nodes {
-		if node.IsDown || node.IsSlow || node.IsCPUBound {
+		if node.IsDown || node.IsSlow || c.system.IsSlow(node.ID) {
 			down = append(down, node.ID)
 		} else {
 			description.Candidates = append(description.Candidates, node.ID)

@@ -130,7 +130,7 @@ func (s *loadSampler) differsFrom(reported placement.NodeUsage) bool {
 
 // GetLoad returns the input of a placement.LoadBalancer.
 func (o Observations) GetLoad() placement.Load {
-	load := placement.Load{Shards: make([]placement.ShardCost, len(o.ShardUsage)), Nodes: o.NodeUsage}
+	load := placement.Load{Shards: make([]placement.ShardCost, len(o.ShardUsage)), Nodes: o.NodeUsage, SlowNodes: o.SlowNodes}
 	for id, usage := range o.ShardUsage {
 		load.Shards[id] = usage.EstimateCost()
 	}

@@ -50,6 +50,13 @@ func Listen(node *system.Node, getMonitor func() *Monitor) {
 // ReportChanges returns a channel that is closed when a node next reports other leaderships or problems.
 func (m *Monitor) ReportChanges() <-chan struct{} { return m.received.changes.Changes() }
 
+// IsSlow reports whether node passes its leaderships on, according to its last report.
+func (m *Monitor) IsSlow(node base.NodeID) bool {
+	m.received.mutex.Lock()
+	defer m.received.mutex.Unlock()
+	return m.received.reports[node].IsSlow
+}
+
 // DiscardFormerReport drops the report of node, unless the process incarnation has sent it.
 func (m *Monitor) DiscardFormerReport(node base.NodeID, incarnation uint64) {
 	m.received.mutex.Lock()

@@ -21,6 +21,8 @@ type Observations struct {
 	DiskSpace  map[base.NodeID]DiskSpace
 	// SchedulerDelays holds the mean time for which the goroutines of each node wait for a processor.
 	SchedulerDelays map[base.NodeID]time.Duration
+	// SlowNodes has the nodes that pass their leaderships on, because they are much slower than a peer.
+	SlowNodes map[base.NodeID]bool
 	// NodeUsage lacks the nodes that have reported none.
 	NodeUsage   map[base.NodeID]placement.NodeUsage
 	Coordinator base.NodeID
@@ -50,7 +52,8 @@ func (l Leadership) isPlausible(current *topology.Topology) bool {
 func NewObservations(current *topology.Topology, coordinator base.NodeID, wallTime time.Time) Observations {
 	return Observations{
 		Leaderships: make([]Leadership, current.GetShardCount()+1), Health: make(map[base.NodeID]NodeHealth), NodeUsage: make(map[base.NodeID]placement.NodeUsage),
-		DiskSpace: make(map[base.NodeID]DiskSpace), SchedulerDelays: make(map[base.NodeID]time.Duration), Coordinator: coordinator, WallTime: wallTime,
+		DiskSpace: make(map[base.NodeID]DiskSpace), SchedulerDelays: make(map[base.NodeID]time.Duration), SlowNodes: make(map[base.NodeID]bool),
+		Coordinator: coordinator, WallTime: wallTime,
 	}
 }
 

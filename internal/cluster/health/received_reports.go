@@ -52,6 +52,9 @@ func (m *Monitor) Observe(current *topology.Topology) Observations {
 	for node, report := range m.received.reports {
 		observed.AddLeaderships(current, node, report.Groups)
 		observed.Health[node], observed.SchedulerDelays[node] = report.Health, report.SchedulerDelay
+		if report.IsSlow && current.IsUp(node) {
+			observed.SlowNodes[node] = true
+		}
 		if report.NodeUsage != (placement.NodeUsage{}) {
 			observed.NodeUsage[node] = report.NodeUsage
 		}

@@ -29,7 +29,7 @@ const usageIntervalPerNode = 10 * time.Millisecond
 
 var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"}
 
-// nodeReport replaces the previous report of Node, which sends one when Groups or Health change, and
+// nodeReport replaces the previous report of Node, which sends one when Groups, Health or IsSlow change, and
 // periodically for the other fields.
 type nodeReport struct {
 	Node base.NodeID
@@ -42,12 +42,14 @@ type nodeReport struct {
 	DiskSpace      DiskSpace
 	SchedulerDelay time.Duration
 	NodeUsage      placement.NodeUsage `json:",omitzero"`
+	// IsSlow is multiraft.Host.IsSlow. It needs base.FeatureRelief.
+	IsSlow bool `json:",omitempty"`
 	// Usage has the order of Groups.
 	Usage []ShardUsage
 }
 
 func (r nodeReport) hasSameState(other nodeReport) bool {
-	return reflect.DeepEqual(r.Groups, other.Groups) && reflect.DeepEqual(r.Health, other.Health)
+	return r.IsSlow == other.IsSlow && reflect.DeepEqual(r.Groups, other.Groups) && reflect.DeepEqual(r.Health, other.Health)
 }
 
 // GroupReport describes a group that the sender serves as leader.
@@ -200,6 +202,7 @@ func (r *Reporter) SendReports() {
 			Node: self.ID, Incarnation: r.Incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
 			Groups: r.listServedGroups(current, replicas), Health: r.MeasureHealth(),
 		}
+		report.IsSlow = r.Host.IsSlow() && current.ClusterVersion.Supports(base.FeatureRelief)
 		report.Health.UnsavedShards = listUnsavedShards(current, replicas)
 		r.loads.sampleCounters(replicas, time.Now())
 		isUsageDue := r.isUsageDue(current, sent, time.Since(sendTime))

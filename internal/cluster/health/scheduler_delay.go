@@ -13,9 +13,6 @@ import (
 // delayAverageDuration keeps a flush, an export or a collection from looking like a slow machine.
 const delayAverageDuration = 10 * time.Second
 
-// CPUBoundRatio is the multiple of the median scheduler delay from which a node counts as short of CPU time.
-const CPUBoundRatio = 2.5
-
 // schedulerSampler measures how long runnable goroutines wait for a processor. The zero value is ready to use.
 type schedulerSampler struct {
 	sampleTime   time.Time

@@ -16,7 +16,7 @@ func TestBurstOfBackgroundWorkIsNoShortageOfCPU(t *testing.T) {
 			}
 			sampler.addSample(time.Unix(int64(second), 0), sampler.waitCount+1, sampler.totalSeconds+delay.Seconds())
 		}
-		if isAboveThreshold := float64(sampler.meanDelay) >= CPUBoundRatio*float64(typicalDelay); isAboveThreshold != isExpected {
+		if isAboveThreshold := float64(sampler.meanDelay) >= 2.5*float64(typicalDelay); isAboveThreshold != isExpected {
 			t.Errorf("mean delay after %d slow seconds = %v, with a typical one of %v", slowSeconds, sampler.meanDelay, typicalDelay)
 		}
 	}

@@ -100,8 +100,6 @@ type NodeStatus struct {
 	IsSlow        bool        `json:"is_slow"`
 	// IsPartitioned is set while the node leads nothing because of a dead link.
 	IsPartitioned bool `json:"is_partitioned"`
-	// IsCPUBound is set while the node leads fewer shards because it is short of CPU time.
-	IsCPUBound bool `json:"is_cpu_bound"`
 	// SchedulerDelayMicros is the mean time for which its goroutines wait for a processor.
 	SchedulerDelayMicros int64 `json:"scheduler_delay_us"`
 	LeaderCount          int   `json:"leader_count"`
@@ -167,9 +165,9 @@ func (m *Monitor) GetStatus() Status {
 	for index, node := range current.Nodes {
 		status.Nodes[index] = NodeStatus{
 			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
-			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: node.IsSlow, IsPartitioned: node.IsPartitioned,
-			IsCPUBound: node.IsCPUBound, SchedulerDelayMicros: observed.SchedulerDelays[node.ID].Microseconds(),
-			DiskFreeBytes: observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID], NodeUsage: observed.NodeUsage[node.ID],
+			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: observed.SlowNodes[node.ID] || node.IsSlow, IsPartitioned: node.IsPartitioned,
+			SchedulerDelayMicros: observed.SchedulerDelays[node.ID].Microseconds(),
+			DiskFreeBytes:        observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID], NodeUsage: observed.NodeUsage[node.ID],
 		}
 		if !node.IsDown {
 			status.Nodes[index].State = StateUp

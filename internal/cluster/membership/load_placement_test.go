@@ -28,6 +28,7 @@ type loadedModel struct {
 	idRates map[base.ShardID]int64
 	// adjustUsage may be nil.
 	adjustUsage func(base.NodeID, *placement.NodeUsage)
+	slowNodes   map[base.NodeID]bool
 }
 
 func newLoadedModel(nodeCount, shardCount, zoneCount int) *loadedModel {
@@ -97,6 +98,7 @@ func (m *loadedModel) runFor(duration time.Duration) (moveCount int) {
 			}
 			observed.NodeUsage[node] = usage
 		}
+		observed.SlowNodes = m.slowNodes
 		m.planChanges(observed)
 		for id, shard := range m.Shards {
 			if before := previous.GetShard(id); before.PreferredLeader != shard.PreferredLeader || !slices.Equal(before.Replicas, shard.Replicas) {

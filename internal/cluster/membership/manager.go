@@ -30,7 +30,6 @@ type Manager struct {
 	rebuildDelay time.Duration
 	// rebuildTimes holds, for each node that does not work, the elapsed time at which it counts as dead.
 	rebuildTimes map[base.NodeID]time.Duration
-	cpuBound     cpuBoundDetector
 	loadBalancer placement.LoadBalancer
 }
 
@@ -71,7 +70,6 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 			conditions.FreeBytes[node] = 0
 		}
 	}
-	m.cpuBound.updateFlags(editor, observed, elapsed)
 	placement.PlanMoves(editor, conditions)
 	m.loadBalancer.PlanMoves(editor, conditions, observed.GetLoad(), elapsed)
 	for _, node := range slices.Clone(editor.Nodes) {

@@ -38,14 +38,15 @@ func (c *Controller) MoveShard(ctx context.Context, request MoveRequest) (Progre
 		if err := ValidateMove(current, id, from, to); err != nil {
 			return progress, err
 		}
-		shard, leader := current.GetShard(id), c.monitor.Observe(current).Leaderships[id].Node
+		observed := c.monitor.Observe(current)
+		shard, leader := current.GetShard(id), observed.Leaderships[id].Node
 		if isStarted && !shard.HasTarget(to) {
 			return progress, system.NewInvalidRequestError("a later change has placed shard %d on nodes %v", id, shard.ListNodes())
 		}
 		progress.addGroup(shard, leader, from)
 		hasMovedReplica := isStarted && !shard.IsMoving
 		hasOtherLeader := leader != 0 && leader != from
-		awaitsLeaderTransfer := leader != to && shard.PreferredLeader == to && current.GetNode(to).CanLead()
+		awaitsLeaderTransfer := leader != to && shard.PreferredLeader == to && current.GetNode(to).CanLead() && !observed.SlowNodes[to]
 		progress.IsDone = hasMovedReplica && hasOtherLeader && !awaitsLeaderTransfer
 		return progress, nil
 	})

@@ -15,19 +15,14 @@ const maxLeaderPasses = 8
 // placement is unchanged when they end.
 func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID) base.NodeID {
 	shard := current.GetShard(id)
-	canSucceed := func(node base.NodeID) bool {
-		return current.GetNode(node).CanLead() && !slices.Contains(current.DeadLinks, topology.NewLink(self, node))
+	excluded := ListExcludedLeaders(current, id, self)
+	isEligible := func(node base.NodeID) bool {
+		return current.GetNode(node).CanLead() && !slices.Contains(excluded, node)
 	}
-	// A leader that would stall a move is excluded only in favor of one that would not, so no transfer is undone for this reason.
-	hasUnstalledVoter := slices.ContainsFunc(shard.Replicas, func(replica base.ReplicaID) bool {
-		return shard.IsMoving && !shard.IsArriving(replica) && canSucceed(replica.Node()) && !stallsMove(current, shard, replica.Node())
-	})
-	isExcluded := func(node base.NodeID) bool { return hasUnstalledVoter && stallsMove(current, shard, node) }
-	isEligible := func(node base.NodeID) bool { return canSucceed(node) && !isExcluded(node) }
 	if isEligible(shard.PreferredLeader) {
 		return shard.PreferredLeader
 	}
-	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow && !node.IsPartitioned && !node.IsFaulty && !isExcluded(self) {
+	if !slices.Contains(excluded, self) {
 		return 0
 	}
 	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !isEligible(node) })
@@ -40,6 +35,29 @@ func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID)
 	return candidates[int(id)/blockLength%len(candidates)]
 }
 
+// ListExcludedLeaders returns the nodes of shard that should not get its leadership from self, and self if it should not keep it.
+func ListExcludedLeaders(current *topology.Topology, id base.ShardID, self base.NodeID) (excluded []base.NodeID) {
+	shard := current.GetShard(id)
+	canSucceed := func(node base.NodeID) bool {
+		return current.GetNode(node).CanLead() && !slices.Contains(current.DeadLinks, topology.NewLink(self, node))
+	}
+	// A leader that would stall a move is excluded only in favor of one that would not, so no transfer is undone for this reason.
+	hasUnstalledVoter := slices.ContainsFunc(shard.Replicas, func(replica base.ReplicaID) bool {
+		return shard.IsMoving && !shard.IsArriving(replica) && canSucceed(replica.Node()) && !stallsMove(current, shard, replica.Node())
+	})
+	isStalling := func(node base.NodeID) bool { return hasUnstalledVoter && stallsMove(current, shard, node) }
+	for _, replica := range shard.Replicas {
+		if node := replica.Node(); node != self && (!canSucceed(node) || isStalling(node)) {
+			excluded = append(excluded, node)
+		}
+	}
+	// A node that the topology has as down runs this, so it is not.
+	if node := current.GetNode(self); node == nil || node.Mode != topology.ModeActive || node.IsSlow || node.IsPartitioned || node.IsFaulty || isStalling(self) {
+		excluded = append(excluded, self)
+	}
+	return excluded
+}
+
 // stallsMove reports whether a dead link would keep the arriving replica of shard from following leader.
 func stallsMove(current *topology.Topology, shard *topology.Shard, leader base.NodeID) bool {
 	return slices.ContainsFunc(shard.Replicas, func(replica base.ReplicaID) bool {
@@ -50,9 +68,9 @@ func stallsMove(current *topology.Topology, shard *topology.Shard, leader base.N
 // leaderBalancer evens the number of slots for which each node is the preferred leader.
 type leaderBalancer struct {
 	editor *topology.Editor
-	// ledSlots, canLead and isCPUBound are indexed by node id.
+	// ledSlots and canLead are indexed by node id.
 	ledSlots            []int
-	canLead, isCPUBound []bool
+	canLead             []bool
 	lowSlots, highSlots float64
 	// isFrozen limits the changes to shards without a preferred leader.
 	isFrozen bool
@@ -63,17 +81,13 @@ type leaderBalancer struct {
 // new ranges as possible, which keeps the slot map small.
 func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base.NodeID) bool) {
 	b := &leaderBalancer{editor: editor, ledSlots: make([]int, editor.LastNodeID+1), canLead: make([]bool, editor.LastNodeID+1)}
-	b.isCPUBound = make([]bool, editor.LastNodeID+1)
-	for _, node := range editor.Nodes {
-		b.isCPUBound[node.ID] = node.IsCPUBound
-	}
 	b.isFrozen = hasSilentNode(editor.Topology, isDead)
 	for id, shard := range editor.Shards {
 		leader := shard.PreferredLeader
 		if shard.IsDisplaced() {
 			leader = shard.HomeNodes[0]
 		}
-		b.ledSlots[leader] += b.computeWeight(id, leader)
+		b.ledSlots[leader] += countSlots(id, editor.GetShardCount())
 	}
 	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
@@ -98,15 +112,6 @@ func hasSilentNode(current *topology.Topology, isDead func(base.NodeID) bool) bo
 	return slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
 		return node.IsDown && node.Mode == topology.ModeActive && !isDead(node.ID)
 	})
-}
-
-// computeWeight returns the number of slots as which shard id counts on leader.
-func (b *leaderBalancer) computeWeight(id base.ShardID, leader base.NodeID) int {
-	weight := countSlots(id, b.editor.GetShardCount())
-	if b.isCPUBound[leader] {
-		weight *= 2
-	}
-	return weight
 }
 
 // sweep makes every useful change that adds at most maxAddedRanges ranges to the slot map, and
@@ -143,7 +148,7 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if b.isFrozen || shard.IsPinned || shard.IsDisplaced() {
 		return false
 	}
-	return b.canLead[from] && b.ledSlots[from]-b.ledSlots[to] >= b.computeWeight(id, from)+b.computeWeight(id, to) &&
+	return b.canLead[from] && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&
 		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
 }
 
@@ -164,8 +169,9 @@ func (b *leaderBalancer) countAddedRanges(id base.ShardID, to base.NodeID) (coun
 
 func (b *leaderBalancer) setLeader(id base.ShardID, to base.NodeID) {
 	b.editor.UpdateShard(id, func(shard *topology.Shard) {
-		b.ledSlots[shard.PreferredLeader] -= b.computeWeight(id, shard.PreferredLeader)
-		b.ledSlots[to] += b.computeWeight(id, to)
+		slotCount := countSlots(id, b.editor.GetShardCount())
+		b.ledSlots[shard.PreferredLeader] -= slotCount
+		b.ledSlots[to] += slotCount
 		shard.PreferredLeader = to
 	})
 }

@@ -204,7 +204,7 @@ func (r *loadRound) listReplicaMoves(from base.NodeID) (moves []loadMove) {
 func (r *loadRound) hasRoom(node *nodeLoad, source base.NodeID) bool {
 	work := &r.work[node.ID]
 	isFull := work.IsSaturated && work.cpuLoad > maxSaturatedShare*r.work[source].cpuLoad
-	return work.isMeasured && !isFull && node.CanLead() && !node.IsCPUBound
+	return work.isMeasured && !isFull && node.CanLead() && !work.isSlow
 }
 
 func (r *loadRound) startMove(move loadMove) {

@@ -30,12 +30,14 @@ type Load struct {
 	Shards []ShardCost
 	// Nodes lacks the nodes that have not reported.
 	Nodes map[base.NodeID]NodeUsage
+	// SlowNodes have passed their leaderships on, so they use little CPU time but have none to spare.
+	SlowNodes map[base.NodeID]bool
 }
 
 // nodeWork is the model of one node. Its numbers are multiples of the mean node's.
 type nodeWork struct {
 	NodeUsage
-	isMeasured bool
+	isMeasured, isSlow bool
 	// requestLoad is the sum of the costs of the node's shards, and cpuLoad its measured utilization.
 	requestLoad, cpuLoad float64
 	// addedLoad is the effect of the moves that are planned so far.
@@ -78,6 +80,7 @@ func newLoadModel(current *topology.Topology, load Load) *loadModel {
 	for _, node := range current.Nodes {
 		if usage, isReported := load.Nodes[node.ID]; isReported && node.CanStore() {
 			m.work[node.ID].NodeUsage, m.work[node.ID].isMeasured = usage, true
+			m.work[node.ID].isSlow = load.SlowNodes[node.ID]
 			measuredCount++
 			totalCost += m.work[node.ID].requestLoad
 			totalUtilization += usage.getUtilization()

@@ -76,7 +76,7 @@ func PlanReplicaChanges(current *topology.Topology, node base.NodeID, replicas [
 func BuildTarget(current *topology.Topology, group base.GroupID, node base.NodeID) multiraft.Target {
 	shard := current.GetShard(group.Shard())
 	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Departing: shard.Departing, Leader: placement.ChooseLeader(current, group.Shard(), node)}
-	target.IsUnreplicated = current.ReplicationFactor == 1
+	target.IsUnreplicated, target.ExcludedLeaders = current.ReplicationFactor == 1, placement.ListExcludedLeaders(current, group.Shard(), node)
 	// A node that is being drained stops leading at once, and then sends its state without delaying a client.
 	for _, replica := range shard.Departing {
 		source := current.GetNode(replica.Node())

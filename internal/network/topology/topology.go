@@ -72,8 +72,6 @@ type Node struct {
 	// IsPartitioned is set while the node is excluded from leadership because it cannot exchange
 	// messages with another node that is up.
 	IsPartitioned bool
-	// IsCPUBound is set while the node should lead fewer shards than the others, because it is short of CPU time.
-	IsCPUBound bool
 	// CertificateID identifies the key of the node's certificate. It is empty without TLS.
 	CertificateID string
 	// DisplacementTimeMillis is the coordinator's wall time at which the node, with an empty data

@@ -49,6 +49,7 @@ func (c *Core) Confirm(confirmations ...*Confirmation) {
 		}
 		r.quorumChecks.confirmations = append(r.quorumChecks.confirmations, pendingConfirmation{confirmation, c.confirmationRound, c.now})
 		r.quorumChecks.needsRequest = true
+		r.load.added += requestLoad
 		r.markDirty()
 	}
 }

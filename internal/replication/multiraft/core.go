@@ -96,6 +96,7 @@ type Core struct {
 	peerTable
 	logWriter
 	diskState
+	relief reliefPolicy
 
 	nextTickTime time.Duration
 	// nextWaitTime is when election timers and queued proposals are next examined, or 0.
@@ -135,6 +136,7 @@ func NewCore(config CoreConfig, recovery *Recovery) (*Core, error) {
 		removed:    recovery.removed,
 		diskState:  diskState{availableBytes: math.MaxInt64},
 	}
+	c.relief.core = c
 	c.startPeers(recovery.seenSequences)
 	c.startLog(recovery)
 	c.updateClockEstimates()
@@ -172,6 +174,9 @@ func (c *Core) Flush() {
 			r.proposals.expireProposals()
 		}
 	}
+	if c.relief.waitDeadline != 0 && c.now >= c.relief.waitDeadline {
+		c.relief.runStep()
+	}
 	if c.hedgeTime != 0 && c.now >= c.hedgeTime {
 		c.hedgeQueries()
 	}
@@ -186,7 +191,7 @@ func (c *Core) Flush() {
 
 // GetDeadline returns the monotonic time at which Flush must next be called.
 func (c *Core) GetDeadline() time.Duration {
-	return min(c.nextTickTime, cmp.Or(c.nextWaitTime, c.nextTickTime), cmp.Or(c.hedgeTime, c.nextTickTime))
+	return min(c.nextTickTime, cmp.Or(c.nextWaitTime, c.nextTickTime), cmp.Or(c.hedgeTime, c.nextTickTime), cmp.Or(c.relief.waitDeadline, c.nextTickTime))
 }
 
 // TakeCompleted returns the requests that have an outcome. The caller completes each of them.
@@ -215,6 +220,7 @@ func (c *Core) Stop() {
 func (c *Core) runTick() {
 	c.tickPeers()
 	c.tickRounds()
+	c.relief.tick()
 	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
 	haveClocksChanged := c.updateClockEstimates()
 	for _, r := range c.ordered {

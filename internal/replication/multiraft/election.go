@@ -141,7 +141,7 @@ func (e *electionTimer) runElectionTimer() {
 func (e *electionTimer) getElectionRank() int {
 	var candidates []base.ReplicaID
 	for _, id := range e.membership.voters {
-		if e.core.canLead(id) {
+		if e.core.canLead(id) && !e.core.relief.isNodeSlow(id) {
 			candidates = append(candidates, id)
 		}
 	}

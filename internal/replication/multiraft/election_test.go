@@ -34,7 +34,7 @@ func (c *scriptedCluster) killNode(id base.NodeID) {
 func TestSlowSyncsDoNotRestartAnElection(t *testing.T) {
 	for _, syncDuration := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 700 * time.Millisecond} {
 		for _, isHandOver := range []bool{true, false} {
-			if isHandOver && syncDuration >= slowWriteDuration {
+			if isHandOver && syncDuration >= 300*time.Millisecond {
 				continue // The successor would find its own disk slow, and start a second hand-over.
 			}
 			t.Run(fmt.Sprintf("sync=%v,hand_over=%t", syncDuration, isHandOver), func(t *testing.T) {
@@ -96,7 +96,7 @@ func TestDepartingLeaderHandsOverAlthoughEveryDiskIsSlow(t *testing.T) {
 	startSlowCluster := func(t *testing.T) *scriptedCluster {
 		c := newScriptedCluster(t, 1)
 		for _, n := range slices.Backward(c.nodes) {
-			n.syncDuration = 2 * slowWriteDuration
+			n.syncDuration = 2 * 300 * time.Millisecond
 			c.runFor(5 * time.Second)
 		}
 		if leader := c.nodes[0].statuses[testGroup].Leader; leader != 1 {

@@ -64,9 +64,15 @@ func (c *Core) SetTarget(group base.GroupID, target Target) {
 }
 
 // SuspendChanges stops voluntary leadership and membership changes of shards for timeout.
-// A timeout of 0 resumes them.
+// A timeout of 0 resumes them. The relief of a slow node waits for at most maxReliefWait, however often this is
+// called, and runs before the changes are suspended again.
 func (c *Core) SuspendChanges(timeout time.Duration) {
-	c.suspendedUntil = c.Environment.GetElapsed() + timeout
+	c.now = c.Environment.GetElapsed()
+	if c.relief.waitDeadline != 0 && (timeout == 0 || c.now >= c.suspendedUntil) {
+		c.suspendedUntil = 0
+		c.relief.runStep()
+	}
+	c.suspendedUntil = c.now + timeout
 }
 
 // BeginHandOver makes this node pass its leaderships on, and decline new ones.
@@ -253,34 +259,45 @@ func (l *leadership) proposeChange(changes []raftpb.ConfChangeSingle) {
 	}
 }
 
+// isTargeted reports whether id stays a voter.
+func (r *replica) isTargeted(id base.ReplicaID) bool {
+	return !r.hasUsableTarget() || slices.Contains(r.target.Voters, id)
+}
+
+// isReady reports whether voter is a follower that could serve right after a transfer.
+func (l *leadership) isReady(voter base.ReplicaID) bool {
+	return voter != l.id && l.isCurrent(voter) && slices.Contains(l.lag.currentVoters, voter)
+}
+
 // transferLeadership starts a transfer if another voter should lead, and reports whether it did.
 func (l *leadership) transferLeadership(budget *int) bool {
-	isTargeted := func(id base.ReplicaID) bool { return !l.hasUsableTarget() || slices.Contains(l.target.Voters, id) }
-	// A slow disk does not move the system group, which would abort the running snapshot.
+	// A missing lease does not move the system group, which would abort the running snapshot.
 	isIneligible := l.isDamaged || !l.core.canLead(l.id) && (l.group != base.SystemGroup || l.core.isHandingOver || l.core.isDiskFull)
-	isReplaced := !isTargeted(l.id) && len(l.membership.learners) == 0
+	isReplaced := !l.isTargeted(l.id) && len(l.membership.learners) == 0
 	isPreferred := l.target.Leader == 0 || l.target.Leader == l.core.Node || !l.hasUsableTarget()
 	if !isIneligible && (*budget == 0 || !isReplaced && isPreferred || !l.core.isExpired(l.electionTime, leaderSettleTime)) {
 		return false
 	}
 	var successor base.ReplicaID
-	voters := l.membership.voters
+	voters, relief := l.membership.voters, &l.core.relief
 	canLead := l.core.canLead
-	hasFastSuccessor := slices.ContainsFunc(voters, func(id base.ReplicaID) bool { return isTargeted(id) && l.core.canLead(id) })
+	hasFastSuccessor := slices.ContainsFunc(voters, func(id base.ReplicaID) bool { return l.isTargeted(id) && l.core.canLead(id) })
 	if (l.core.isHandingOver || isReplaced) && !hasFastSuccessor {
 		canLead = l.core.canLeadAsFallback
 	}
+	mustLeave := isIneligible || isReplaced
 	for offset := range voters {
 		id := voters[(offset+l.getSuccessorOffset())%len(voters)]
-		if id == l.id || !canLead(id) || !isIneligible && !isTargeted(id) || !l.isCurrent(id) || !slices.Contains(l.lag.currentVoters, id) {
+		if !canLead(id) || !isIneligible && !l.isTargeted(id) || !l.isReady(id) {
 			continue
 		}
 		// The network and the disk of a rebuilding node are busy. As a follower it delays no commit.
-		if id.Node() == l.target.Leader && l.core.isUpWithout(id, flagRebuilding) && l.core.isExpired(l.core.getPeer(id.Node()).upTime, leaderSettleTime) {
+		isDue := id.Node() == l.target.Leader && l.core.isUpWithout(id, flagRebuilding) && l.core.isExpired(l.core.getPeer(id.Node()).upTime, leaderSettleTime)
+		if isDue && (mustLeave && !relief.isNodeSlow(id) || !mustLeave && (slices.Contains(l.target.ExcludedLeaders, l.core.Node) || relief.admitReturn(l.group, id))) {
 			successor = id
 			break
 		}
-		if successor == 0 && (isIneligible || isReplaced) {
+		if mustLeave && (successor == 0 || relief.isNodeSlow(successor)) {
 			successor = id
 		}
 	}

@@ -13,14 +13,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
 
-// A leader applies only what its own disk has synced. After slowWriteLimit consecutive writes of
-// slowWriteDuration or more, it leaves its shards to nodes with faster disks for slowDiskPenalty.
-const (
-	slowWriteDuration = 300 * time.Millisecond
-	slowWriteLimit    = 3
-	slowDiskPenalty   = 10 * time.Second
-)
-
 // logWrite is one frame of the shared log, and what must happen once it is durable.
 type logWrite struct {
 	payload []byte
@@ -55,11 +47,11 @@ type logWriter struct {
 	// lastPosition is that of the last durable frame.
 	lastPosition raftlog.Position
 	// progressTime is when the log last finished a frame or had nothing to write.
-	progressTime   time.Duration
-	slowWriteCount int
-	slowDiskUntil  time.Duration
-	sequences      rollback.History
-	contacts       rollback.Contacts
+	progressTime time.Duration
+	// writeTime is when the current frame was taken.
+	writeTime time.Duration
+	sequences rollback.History
+	contacts  rollback.Contacts
 	// sequenceSecond is the second of the wall clock in which the sequence last advanced.
 	sequenceSecond int64
 	// unsavedSeen lists the peers whose seen sequence is newer than the logged one.
@@ -115,6 +107,7 @@ func (w *logWriter) writeEntries(r *replica, entries []raftpb.Entry, mustSync bo
 		w.next.isUrgent = w.next.isUrgent || r.group == base.SystemGroup || len(entries) == 0 || len(entries[0].Data) == 0
 		payload = base.AppendUvarints(payload, firstIndex, uint64(len(entries)))
 		w.next.payload, w.next.locations = appendLocatedEntries(payload, w.next.locations, entries)
+		r.load.added += int64(len(w.next.payload) - len(payload) + len(entries)*requestLoad)
 	}
 	pending := pendingAppend{r, entries, responses}
 	switch {
@@ -230,7 +223,7 @@ func (w *logWriter) TakeLogWrite() []byte {
 	}
 	w.saveSeenSequences()
 	w.current, w.next, w.isWriting = w.next, w.current, true
-	w.current.sequence = w.sequences.Durable
+	w.current.sequence, w.writeTime = w.sequences.Durable, w.core.now
 	if w.current.isSignificant {
 		w.current.sequence, w.sequenceSecond = w.sequences.TakeNext(), w.getWallSecond()
 	}
@@ -242,7 +235,7 @@ func (w *logWriter) TakeLogWrite() []byte {
 func (w *logWriter) FinishLogWrite(position raftlog.Position) {
 	w.core.now = w.core.Environment.GetElapsed()
 	write := w.current
-	w.detectSlowDisk()
+	w.core.relief.syncs.addSample(w.core.now - w.writeTime)
 	w.isWriting, w.progressTime, w.sequences.Durable = false, w.core.now, write.sequence
 	w.finishedWriteCount++
 	w.lastPosition = position
@@ -273,21 +266,6 @@ func (w *logWriter) FinishLogWrite(position raftlog.Position) {
 	if !w.core.isAvailable {
 		w.core.scheduleWait(0)
 	}
-}
-
-func (w *logWriter) detectSlowDisk() {
-	if !w.core.isExpired(w.progressTime, slowWriteDuration) {
-		w.slowWriteCount = 0
-		return
-	}
-	w.slowWriteCount++
-	if w.slowWriteCount < slowWriteLimit {
-		return
-	}
-	if w.core.now >= w.slowDiskUntil {
-		w.core.Logger.Info("passing leaderships on, because the log is slow", "sync_duration", w.core.now-w.progressTime)
-	}
-	w.slowDiskUntil = w.core.now + slowDiskPenalty
 }
 
 func (w *logWriter) isLogStalled() bool {

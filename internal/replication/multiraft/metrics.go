@@ -28,7 +28,17 @@ var (
 	electionsWon = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_raft_elections_won_total", Help: "Elections that this node won.",
 	})
-	damagedReplicas = promauto.NewCounter(prometheus.CounterOpts{
+	nodeDelaySeconds = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_raft_node_delay_seconds", Help: "This node's share of a round trip to its peers, plus one sync of its log.",
+	})
+	isNodeSlow = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_raft_node_slow", Help: "1 while this node passes its leaderships on, because it is much slower than a peer.",
+	})
+	reliefTransfers = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stillpoint_raft_relief_transfers_total", Help: "Transfers of leadership that this node began, away from itself while slow, or back to a peer that was slow.",
+	}, []string{"direction"})
+	transfersAway, transfersBack = reliefTransfers.WithLabelValues("away"), reliefTransfers.WithLabelValues("back")
+	damagedReplicas              = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_raft_damaged_replicas_total", Help: "Replicas whose stored state was found corrupt.",
 	})
 )

@@ -41,8 +41,9 @@ const (
 	flagNeedsPeer
 	// flagRebuilding means that the sender is receiving or applying what it missed while it was down.
 	flagRebuilding
-	// flagSlowDisk means that the sender should lead only where no other voter can, because its disk is slow or it has no lease.
-	flagSlowDisk
+	// flagLastResort means that the sender should lead only where no other voter can, because it has no lease.
+	// Before base.FeatureRelief, it also means that its disk is slow.
+	flagLastResort
 	knownPeerFlags = 1<<iota - 1
 )
 
@@ -67,6 +68,8 @@ type peer struct {
 	catchUp           catchUpWindow
 	queueDelay        queueDelayMeter
 	queries           queryLatency
+	delay             peerDelay
+	relief            peerRelief
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
 	batch []byte
@@ -135,7 +138,7 @@ func (t *peerTable) isUpWithout(id base.ReplicaID, excluded peerFlags) bool {
 func (t *peerTable) isWritable(id base.ReplicaID) bool { return t.isUpWithout(id, flagDiskFull) }
 
 func (t *peerTable) canLead(id base.ReplicaID) bool {
-	return t.isUpWithout(id, flagDiskFull|flagHandingOver|flagSlowDisk)
+	return t.isUpWithout(id, flagDiskFull|flagHandingOver|flagLastResort)
 }
 
 func (t *peerTable) canLeadAsFallback(id base.ReplicaID) bool {
@@ -152,8 +155,8 @@ func (t *peerTable) getLocalFlags() (flags peerFlags) {
 	if t.core.isHandingOver {
 		flags |= flagHandingOver
 	}
-	if t.core.now < t.core.slowDiskUntil || t.isLeaseMissing {
-		flags |= flagSlowDisk
+	if t.isLeaseMissing {
+		flags |= flagLastResort
 	}
 	if t.core.now < t.core.rebuildingUntil {
 		flags |= flagRebuilding
@@ -163,6 +166,9 @@ func (t *peerTable) getLocalFlags() (flags peerFlags) {
 
 func (t *peerTable) getFlagsFor(p *peer) peerFlags {
 	flags := t.getLocalFlags()
+	if !t.core.relief.sendsReports && t.core.relief.state == reliefSlow {
+		flags |= flagLastResort
+	}
 	if !p.isHeard {
 		flags |= flagNotHearing
 	}
@@ -221,7 +227,7 @@ func (t *peerTable) ReportPeerDown(node base.NodeID) {
 
 func (t *peerTable) updatePeer(p *peer) {
 	if isUp := t.isAvailable && p.isHeard && p.flags&(flagNotHearing|flagUnavailable) == 0; isUp != p.isUp {
-		p.isUp, p.upTime = isUp, t.core.now
+		p.isUp, p.upTime, p.delay = isUp, t.core.now, peerDelay{}
 		if isUp {
 			t.core.Logger.Debug("replication with a peer started", "peer", p.id)
 		} else {
@@ -383,6 +389,9 @@ func (t *peerTable) sendBatch(p *peer) {
 		header.sequence = t.core.sequences.Durable
 	}
 	header.put(p.batch)
+	if relief := &t.core.relief; relief.sendsReports {
+		p.batch = appendDelayReport(p.batch, relief.buildReport(p, relief.state, t.core.now))
+	}
 	p.batch = t.core.Environment.Send(p.id, p.batch)
 	if cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {
 		p.batch = nil

@@ -31,6 +31,10 @@ func (c *Core) Receive(from base.NodeID, payload []byte) error {
 		item := readItem(&decoder, from, c.Node, &message)
 		switch {
 		case decoder.Err() != nil:
+		case item.kind == itemDelayReport:
+			if report := readDelayReport(&decoder); decoder.Err() == nil {
+				p.delay.recordReport(report, header.wallMillis, c.now)
+			}
 		case item.group == clockQueryGroup && item.kind == itemResignation:
 			c.handleClockEcho(p, item, header.wallMillis)
 		default:
@@ -77,6 +81,6 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 		r.receiver.handleStateNeeded(from, item)
 	case itemCommitNotice:
 		r.election.handleCommitNotice(from, item)
-	case itemKindEnd:
+	case itemDelayReport, itemKindEnd:
 	}
 }

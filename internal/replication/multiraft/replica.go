@@ -58,6 +58,7 @@ type replica struct {
 	catchUp      catchUpSender
 	receiver     stateReceiver
 	clock        groupClock
+	load         groupLoad
 	// install is set while a received state replaces the replica, which then ignores messages.
 	install *Offer
 

@@ -71,9 +71,10 @@ func readTermEnds(decoder *base.Decoder) (ends []base.TermEnd) {
 	return ends
 }
 
-// SetClusterVersion permits the log records of version. The data directory must already refuse releases that lack it.
+// SetClusterVersion permits the log records and the batch items of version. The data directory must already refuse releases that lack it.
 func (c *Core) SetClusterVersion(version base.ClusterVersion) {
 	c.logsTermEnds = c.logsTermEnds || version.Supports(base.FeatureLoggedTermEnds)
+	c.relief.sendsReports = version.Supports(base.FeatureRelief)
 }
 
 // SetClusterVersion is that of the Core.

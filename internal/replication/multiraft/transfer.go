@@ -158,7 +158,7 @@ func (s *stateReceiver) chooseSource(leader base.ReplicaID) base.ReplicaID {
 	}
 	source := leader
 	for _, id := range s.target.Voters {
-		if id < s.id && s.core.isUpWithout(id, flagRebuilding|flagHandingOver|flagSlowDisk) && transferCounts[id.Node()] < transferCounts[source.Node()] {
+		if id < s.id && s.core.isUpWithout(id, flagRebuilding|flagHandingOver|flagLastResort) && transferCounts[id.Node()] < transferCounts[source.Node()] {
 			source = id
 		}
 	}

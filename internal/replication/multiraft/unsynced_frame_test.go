@@ -55,7 +55,7 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 	faultedNode.run(func(core *Core) { maxSyncedTerm = core.replicas[testGroup].hardState.Term })
 	if isLeaderStopped {
 		// The faulted node then cannot win an election, and has to vote.
-		faultedNode.run(func(core *Core) { core.slowDiskUntil = time.Hour })
+		faultedNode.run(func(core *Core) { core.isLeaseMissing = true })
 	}
 	c.stopNode(stoppedID)
 	var isAcknowledged atomic.Bool
@@ -89,7 +89,7 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 		}
 	}
 	if release(); isBlocked {
-		faultedNode.run(func(core *Core) { core.slowDiskUntil = 0 })
+		faultedNode.run(func(core *Core) { core.isLeaseMissing = false })
 		c.waitUntil("a write after the sync has returned", isAcknowledged.Load)
 	} else if err := <-faultedNode.Failed(); !errors.Is(err, errorfs.ErrInjected) {
 		t.Errorf("failure of the faulted node = %v, expected the error of the sync", err)

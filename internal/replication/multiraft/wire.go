@@ -55,6 +55,8 @@ const (
 	itemStateNeeded
 	// itemCommitNotice has the index and the term of a committed entry.
 	itemCommitNotice
+	// itemDelayReport has a delayReport in place of the other fields of a signal. It needs base.FeatureRelief.
+	itemDelayReport
 	itemKindEnd
 )
 
@@ -96,9 +98,14 @@ func appendRaftItem(batch []byte, group base.GroupID, message *raftpb.Message) [
 }
 
 // readItem decodes the next item. For itemRaft it fills message, whose entries alias the batch.
+// Of an itemDelayReport it reads only the kind.
 func readItem(decoder *base.Decoder, from, to base.NodeID, message *raftpb.Message) signal {
+	kind := itemKind(decoder.ReadUint8())
+	if kind == itemDelayReport {
+		return signal{kind: kind}
+	}
 	item := signal{
-		kind: itemKind(decoder.ReadUint8()), group: base.GroupID(decoder.ReadUvarint()),
+		kind: kind, group: base.GroupID(decoder.ReadUvarint()),
 		fromSerial: uint32(decoder.ReadUvarint()), toSerial: uint32(decoder.ReadUvarint()),
 		term: decoder.ReadUvarint(), round: decoder.ReadUvarint(),
 	}

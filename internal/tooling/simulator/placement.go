@@ -133,6 +133,7 @@ func (p *process) ListReplicas() (statuses []multiraft.ReplicaStatus) {
 // reconcilePlacement carries out the changes that the production code derives from the node's topology.
 func (p *process) reconcilePlacement() {
 	p.node.savedTopology = p.topology
+	p.core.SetClusterVersion(p.topology.ClusterVersion)
 	done := multiraft.CompleterFunc(func() {})
 	isRetryDue := false
 	for _, change := range reconcile.PlanReplicaChanges(p.topology, p.node.id, p.ListReplicas(), slices.Sorted(maps.Keys(p.node.disk.groups))) {

@@ -1,0 +1,340 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+)
+
+// A node whose delay (node_delay.go) is far above that of a peer passes its leaderships to faster voters, and gets them
+// back one by one after it has recovered. No coordinator takes part. journal/relief.md has the measurements.
+const (
+	// A node is late while its delay is at least minSlowDelay, and slowDelayRatio times that of its fastest peer. The
+	// ratio keeps an overload of all nodes from moving anything.
+	minSlowDelay   = 20 * time.Millisecond
+	slowDelayRatio = 3
+	// unreportedDelay is assumed for peers before base.FeatureRelief, when only a very slow log is found.
+	unreportedDelay = 100 * time.Millisecond
+	// A late node becomes slow at once if it leads minUrgentLoad. Otherwise it has few samples and delays few
+	// requests, so it waits for idleSlowTime.
+	minUrgentLoad = 100 * requestLoad
+	idleSlowTime  = 3 * time.Second
+	// coordinatorSlowTime is how long a node is slow before the system group leaves it, which aborts a running snapshot.
+	// No barrier waits for a sync, so coordinatorSlowDiskTime applies while syncs are most of the delay.
+	coordinatorSlowTime     = 1500 * time.Millisecond
+	coordinatorSlowDiskTime = 10 * time.Second
+
+	// A successor has room while the delay of the leader is at least roomDelayRatio times its own.
+	roomDelayRatio = 2
+	// reliefStepInterval separates two steps of moves, so that the delays show the effect of the first.
+	reliefStepInterval = 300 * time.Millisecond
+	// maxReliefWait bounds how long SuspendChanges postpones a step.
+	maxReliefWait = 250 * time.Millisecond
+
+	// A slow node recovers after it has kept up for minRecoveryTime. That time doubles, up to maxRecoveryTime, if it
+	// becomes slow again within relapseTime of its recovery.
+	minRecoveryTime = 5 * time.Second
+	maxRecoveryTime = 80 * time.Second
+	relapseTime     = time.Minute
+	// falseAlarmTime replaces that time for a node that has lost no leadership, so that it can soon take those of others.
+	falseAlarmTime = 500 * time.Millisecond
+
+	// The load of a group is the bytes that it logs in a second, and requestLoad for each entry and quorum check.
+	requestLoad      = 100
+	loadTimeConstant = time.Second
+)
+
+// PointRelief is a fault point. While it fails, a slow node keeps its leaderships.
+const PointRelief = "multiraft.relief"
+
+// reliefState is the part that a node has in relief.
+type reliefState uint8
+
+const (
+	reliefNone reliefState = iota
+	// reliefSlow makes the node pass its leaderships on.
+	reliefSlow
+	// reliefRecovering lasts from the end of reliefSlow until the node leads all groups that prefer it.
+	reliefRecovering
+	reliefStateEnd
+)
+
+// groupLoad is the moving average of the load of one group.
+type groupLoad struct{ added, perSecond int64 }
+
+// peerRelief is what a peer has received from this node.
+type peerRelief struct {
+	// stepLoad is the load of the groups that it got in the last step.
+	stepLoad int64
+	// nextReturnTime paces the return of its own groups while it recovers.
+	nextReturnTime time.Duration
+}
+
+// reliefPolicy decides whether this node is slow, and moves its leaderships while it is.
+type reliefPolicy struct {
+	core *Core
+	delayMeter
+	// state began at stateTime. isSlow mirrors it for readers without a lock.
+	state     reliefState
+	stateTime time.Duration
+	isSlow    atomic.Bool
+	// The node was last not late at timelyTime, and last did not keep up at laggingTime.
+	timelyTime, laggingTime time.Duration
+	lateTickCount           int
+	// recoveryTime is how long it must keep up. Its last recovery was at recoveredTime, or 0.
+	recoveryTime, recoveredTime time.Duration
+
+	// ledLoad was measured at loadTime. peakLoad is its maximum since the node became slow.
+	ledLoad, peakLoad int64
+	loadTime          time.Duration
+	// stepTime is that of the last step that moved a shard.
+	stepTime time.Duration
+	// waitDeadline is when a step stops waiting for SuspendChanges, or 0 if none waits.
+	waitDeadline time.Duration
+}
+
+// IsSlow reports whether this node passes its leaderships on, because its delay is far above that of a peer.
+func (c *Core) IsSlow() bool { return c.relief.isSlow.Load() }
+
+// IsSlow is that of the Core. It takes no lock.
+func (h *Host) IsSlow() bool { return h.core.IsSlow() }
+
+// keepsUp reports whether delay is so far below the thresholds, against reference, that its node can take more load.
+func keepsUp(delay, reference time.Duration) bool {
+	return 2*delay < max(minSlowDelay, slowDelayRatio*reference)
+}
+
+// getPeerDelay returns the delay that p reports.
+func (r *reliefPolicy) getPeerDelay(p *peer) time.Duration {
+	if p.delay.reportTime == 0 {
+		return unreportedDelay
+	}
+	return p.delay.reported.delay
+}
+
+// isNodeSlow reports whether the node of id is slow.
+func (r *reliefPolicy) isNodeSlow(id base.ReplicaID) bool {
+	if id.Node() == r.core.Node {
+		return r.state == reliefSlow
+	}
+	p := r.core.peers[id.Node()]
+	return p != nil && p.delay.reported.state == reliefSlow
+}
+
+// tick runs before the ticks of the replicas.
+func (r *reliefPolicy) tick() {
+	r.endWindow(r.core.orderedPeers, r.core.now, r.core.now-cmp.Or(r.core.nextTickTime, r.core.now))
+	r.updateLoads()
+	r.updateState()
+	nodeDelaySeconds.Set(r.getDelay().Seconds())
+	if r.state == reliefSlow && r.core.isExpired(r.stepTime, reliefStepInterval) {
+		r.runStep()
+	}
+}
+
+func (r *reliefPolicy) updateLoads() {
+	elapsed := r.core.now - r.loadTime
+	r.loadTime, r.ledLoad = r.core.now, 0
+	for _, replica := range r.core.ordered {
+		load := &replica.load
+		*load = groupLoad{perSecond: int64((float64(load.perSecond)*loadTimeConstant.Seconds() + float64(load.added)) / (loadTimeConstant + elapsed).Seconds())}
+		if replica.isLeader() && replica.group != base.SystemGroup {
+			r.ledLoad += replica.getLoad()
+		}
+	}
+	r.peakLoad = max(r.peakLoad, r.ledLoad)
+}
+
+// getLoad is never 0, so that idle groups are spread too.
+func (r *replica) getLoad() int64 { return r.load.perSecond + 1 }
+
+func (r *reliefPolicy) updateState() {
+	c, delay := r.core, r.getDelay()
+	reference := delay
+	for _, p := range c.orderedPeers {
+		if p.isUp && p.isNeeded && p.delay.reported.state != reliefSlow {
+			reference = min(reference, r.getPeerDelay(p))
+		}
+	}
+	slowDelay := max(minSlowDelay, slowDelayRatio*reference)
+	if r.lateTickCount++; delay < slowDelay {
+		r.timelyTime, r.lateTickCount = c.now, 0
+	}
+	if !keepsUp(delay, reference) {
+		r.laggingTime = c.now
+	}
+	// Round trips rise on both sides of a link at once, so the second tick gives the reports of the peers time to arrive.
+	isLate := r.lateTickCount >= 2 || r.getPauseDelay() >= slowDelay
+	switch {
+	case r.state != reliefSlow && isLate && (r.ledLoad >= minUrgentLoad || c.isExpired(r.timelyTime, idleSlowTime)):
+		r.recoveryTime = min(2*r.recoveryTime, maxRecoveryTime)
+		if r.recoveredTime == 0 || c.isExpired(r.recoveredTime, relapseTime) {
+			r.recoveryTime = minRecoveryTime
+		}
+		r.peakLoad = r.ledLoad
+		r.setState(reliefSlow)
+		c.Logger.Warn("this node is much slower than a peer, so it passes its leaderships on",
+			"network_delay", r.networkDelay, "sync_duration", r.syncs.median, "pause_delay", r.getPauseDelay(), "peer_delay", reference, "recovery_time", r.recoveryTime)
+	case r.state == reliefSlow && c.isExpired(r.laggingTime, falseAlarmTime) && r.stepTime < r.stateTime && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
+		c.Logger.Info("this node keeps up again, and has kept its leaderships", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
+		r.setState(reliefNone)
+	case r.state == reliefSlow && c.isExpired(r.laggingTime, r.recoveryTime):
+		r.recoveredTime = c.now
+		c.Logger.Info("this node keeps up again, so its leaderships return", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
+		r.setState(reliefRecovering)
+	case r.state == reliefRecovering && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
+		r.setState(reliefNone)
+	}
+}
+
+// awaitsLeadership reports whether the group prefers this replica, and has another leader.
+func (r *replica) awaitsLeadership() bool { return r.target.Leader == r.core.Node && !r.isLeader() }
+
+func (r *reliefPolicy) setState(state reliefState) {
+	r.state, r.stateTime, r.waitDeadline = state, r.core.now, 0
+	r.isSlow.Store(state == reliefSlow)
+	isNodeSlow.Set(0)
+	if state == reliefSlow {
+		isNodeSlow.Set(1)
+	}
+}
+
+// reliefMove passes the leadership of a replica to successor.
+type reliefMove struct {
+	*replica
+	successor base.ReplicaID
+}
+
+// runStep starts the moves that the successors have room for, unless they should wait for a barrier.
+func (r *reliefPolicy) runStep() {
+	c, moves := r.core, r.planMoves()
+	if len(moves) == 0 || fault.Inject(PointRelief) != nil {
+		r.waitDeadline = 0
+		return
+	}
+	if r.waitDeadline = cmp.Or(r.waitDeadline, c.now+maxReliefWait); c.now < min(c.suspendedUntil, r.waitDeadline) {
+		return
+	}
+	r.stepTime, r.waitDeadline = c.now, 0
+	for _, move := range moves {
+		c.Logger.Info("passing a leadership on, because this node is slow", "group", move.group, "successor", move.successor.Node(),
+			"load", move.load.perSecond, "delay", r.getDelay(), "successor_delay", r.getPeerDelay(c.getPeer(move.successor.Node())))
+		transfersAway.Inc()
+		move.leadership.transferAtOnce(move.successor)
+	}
+}
+
+// transferAtOnce lets successor campaign as soon as it has the entries that are on their way. Raft would first wait for
+// their acknowledgement, which a slow node reads late. A successor that has missed some only loses that election.
+func (l *leadership) transferAtOnce(successor base.ReplicaID) {
+	l.node.TransferLeader(uint64(successor))
+	l.processOutput()
+	if progress := l.getProgress(successor); l.isLeader() && progress.State == tracker.StateReplicate && progress.Match < l.lastIndex && progress.Next > l.lastIndex {
+		l.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow, From: uint64(l.id), To: uint64(successor), Term: l.hardState.Term})
+	}
+}
+
+// planMoves gives each successor at most half of the load that this node had. A group with more than that goes last and
+// alone: if it is what overloads this node, the departure of the others may be enough, and it would overload any successor.
+func (r *reliefPolicy) planMoves() (moves []reliefMove) {
+	c := r.core
+	for _, p := range c.orderedPeers {
+		p.relief.stepLoad = 0
+	}
+	var hottest *replica
+	for _, replica := range c.ordered {
+		switch {
+		case !replica.isLeader() || !replica.leadership.canTransfer():
+		case replica.group == base.SystemGroup:
+			isDue := c.isExpired(r.stateTime, coordinatorSlowDiskTime) || c.isExpired(r.stateTime, coordinatorSlowTime) && 3*r.syncs.median < 2*r.getDelay()
+			isDue = isDue && r.timelyTime != c.now && c.isExpired(replica.leadership.electionTime, coordinatorSlowTime)
+			if successor := r.findFastestSuccessor(replica); isDue && successor != 0 {
+				moves = append(moves, reliefMove{replica, successor})
+			}
+		case 2*replica.getLoad() > r.peakLoad:
+			hottest = replica
+		default:
+			if successor := r.reserveSuccessor(replica); successor != 0 {
+				moves = append(moves, reliefMove{replica, successor})
+			}
+		}
+	}
+	if hottest != nil && len(moves) == 0 {
+		if successor := r.findFastestSuccessor(hottest); successor != 0 {
+			moves = append(moves, reliefMove{hottest, successor})
+		}
+	}
+	return moves
+}
+
+// canTransfer reports whether no change of the leader or of the membership is in progress.
+func (l *leadership) canTransfer() bool {
+	return l.install == nil && !l.target.IsSuspended && l.log.appliedIndex >= l.changeIndex && !l.membership.isJoint() && l.node.BasicStatus().LeadTransferee == raft.None
+}
+
+// listSuccessors returns the voters that may lead the group of leader and have room, in the order of preference.
+func (r *reliefPolicy) listSuccessors(leader *replica) (successors []base.ReplicaID) {
+	c, voters, delay := r.core, leader.membership.voters, r.getDelay()
+	for offset := range voters {
+		id := voters[(offset+leader.getSuccessorOffset())%len(voters)]
+		if !leader.leadership.isReady(id) || !c.canLead(id) || !c.isUpWithout(id, flagRebuilding) || !leader.isTargeted(id) || slices.Contains(leader.target.ExcludedLeaders, id.Node()) {
+			continue
+		}
+		if r.isNodeSlow(id) || 2*delay < minSlowDelay || delay < roomDelayRatio*r.getPeerDelay(c.getPeer(id.Node())) {
+			continue
+		}
+		if id.Node() == leader.target.Leader {
+			successors = slices.Insert(successors, 0, id)
+		} else {
+			successors = append(successors, id)
+		}
+	}
+	return successors
+}
+
+// findFastestSuccessor returns 0 if there is none.
+func (r *reliefPolicy) findFastestSuccessor(leader *replica) base.ReplicaID {
+	successors := r.listSuccessors(leader)
+	if len(successors) == 0 {
+		return 0
+	}
+	return slices.MinFunc(successors, func(left, right base.ReplicaID) int {
+		return cmp.Compare(r.getPeerDelay(r.core.getPeer(left.Node())), r.getPeerDelay(r.core.getPeer(right.Node())))
+	})
+}
+
+// reserveSuccessor adds the group of leader to the step of a successor, and returns that, or 0.
+func (r *reliefPolicy) reserveSuccessor(leader *replica) base.ReplicaID {
+	for _, id := range r.listSuccessors(leader) {
+		// A node that recovers may look fast only because it leads little. It takes one group in a step.
+		p := r.core.getPeer(id.Node())
+		if p.relief.stepLoad == 0 || p.delay.reported.state == reliefNone && 2*p.relief.stepLoad < r.peakLoad {
+			p.relief.stepLoad += leader.getLoad()
+			return id
+		}
+	}
+	return 0
+}
+
+// admitReturn reports whether a group may now pass to its preferred leader, and counts it if so.
+func (r *reliefPolicy) admitReturn(group base.GroupID, preferred base.ReplicaID) bool {
+	c, p := r.core, r.core.getPeer(preferred.Node())
+	if state := p.delay.reported.state; state != reliefRecovering {
+		return state == reliefNone
+	}
+	if c.now < p.relief.nextReturnTime || !keepsUp(p.delay.reported.delay, r.getDelay()) {
+		return false
+	}
+	p.relief.nextReturnTime = c.now + reliefStepInterval
+	c.Logger.Info("returning a leadership to a node that was slow", "group", group, "successor", p.id, "delay", r.getDelay(), "successor_delay", p.delay.reported.delay)
+	transfersBack.Inc()
+	return true
+}

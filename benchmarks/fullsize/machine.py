@@ -39,7 +39,7 @@ class Machine:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped by SIGTERM"))
         if plan.instance == 0:
-            self.hub = Hub(len(plan.hosts))
+            self.hub = Hub(len(plan.hosts), plan.index)
         for loop in (self.sampler.sample_forever, self.save_forever, lambda: send_keepalives_forever(plan)):
             threading.Thread(target=loop, daemon=True).start()
         try:

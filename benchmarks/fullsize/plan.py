@@ -21,6 +21,8 @@ class Stage:
     count: int = 0  # of snapshots, or of checked recovery points
     interval: float = 0.7  # from the outcome of a snapshot to the next request
     reserve: float = 50  # of the timeout, for opening the accounts, the warm-up and the checks
+    connections: int = 1  # from each generator to each server
+    faults: float = 0  # from the start of the stage to the first of the faults; 0 injects none
     slow: tuple[int, ...] = ()  # indexes of the servers that lose CPU time
     name: str = ""
 
@@ -64,6 +66,10 @@ class Plan:
     @property
     def host(self) -> str:
         return self.hosts[self.index]
+
+    @property
+    def zone(self) -> str:
+        return f"z{self.index % 3}"
 
     @property
     def instance(self) -> int:

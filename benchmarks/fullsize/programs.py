@@ -83,7 +83,7 @@ class Programs:
             return {"server": [
                 "stillpoint", "server", "--data-dir", "data", "--advertise-host", plan.host, "--insecure", "--join", plan.list_seeds(PEER_PORT),
                 "--client-address", f":{CLIENT_PORT}", "--peer-address", f":{PEER_PORT}", "--admin-address", f":{ADMIN_PORT}",
-                "--memory", plan.memory, "--transaction-retention", "15s", "--zone", f"z{plan.index % 3}"]}
+                "--memory", plan.memory, "--transaction-retention", "15s", "--zone", plan.zone]}
         return self._list_store_services() if plan.role == "store" else {}
 
     def _list_store_services(self) -> dict[str, list]:

@@ -15,14 +15,14 @@ HUB_TIMEOUT = 3
 class Hub(socketserver.ThreadingTCPServer):
     """Releases a step once every machine has finished it, or at its deadline.
 
-    It does not wait for a machine that has disconnected or missed a deadline, until that machine reports again.
+    It does not wait for another machine that has disconnected or missed a deadline, until that machine reports again.
     """
 
     allow_reuse_address, daemon_threads, request_queue_size = True, True, 2048
 
-    def __init__(self, machine_count: int) -> None:
+    def __init__(self, machine_count: int, own_index: int) -> None:
         super().__init__(("", RENDEZVOUS_PORT), _Handler)
-        self.origin = time.time()
+        self.origin, self.own_index = time.time(), own_index
         self.condition = threading.Condition()
         self.expected = set(range(machine_count))
         self.arrivals: dict[int, dict[int, bool]] = defaultdict(dict)
@@ -39,7 +39,7 @@ class Hub(socketserver.ThreadingTCPServer):
                 if missing and time.time() < deadline:
                     self.condition.wait(deadline - time.time())
                     continue
-                self.expected -= missing
+                self.expected -= missing - {self.own_index}
                 self.missing[step] = sorted(missing)
                 self.releases[step] = f"{time.time()} {int(all(self.arrivals[step].values()))}"
                 self.condition.notify_all()

@@ -6,6 +6,7 @@ import math
 import re
 from collections import Counter
 
+from faults import SCHEDULE
 from output import BUCKET_RATIO
 from phases import PhaseTable, count_ticks, get_median, get_stolen_share
 from results import Period, RunResults, divide, get_percentile, parse_time
@@ -37,6 +38,7 @@ def print_report(run: RunResults) -> None:
             table.add_attempts(run.list_attempts(period), list_request_seconds(results.get("bench") or {}), period)
             table.print_rows()
             print_details(results, run.list_attempts(period))
+            print_faults(run, stage, period)
             print_machines(run, period)
         elif results.get("restore"):
             print(f"## {stage['name']}\n\nThe restore of {results['restore'].get('snapshot_id')} is {results['restore']['state']}. {results['restore'].get('reason', '')}\n")
@@ -149,6 +151,22 @@ def print_details(results: dict, attempts: list[dict]) -> None:
         lines.append(f"Afterwards {status['unavailable_shard_count']} shards were unavailable, node {status['coordinator']} coordinated, "
                      f"and a node led {min(leader_counts)} to {max(leader_counts)} shards.")
     print("".join(f"- {line}\n" for line in lines))
+
+
+def print_faults(run: RunResults, stage: dict, period: Period) -> None:
+    """A load has recovered from a fault in the first second whose p99 is at most twice the median of those before all faults."""
+    series = (run.get_hub_stage(stage["name"]).get("bench") or {}).get("series", [])
+    p99_by_second = {point["start_seconds"]: get_millis(point, "p99_ms") for point in series}
+    rows, usual_millis = [], math.nan
+    for fault in SCHEDULE:
+        if periods := [faults[fault] for server in run.list_machines("server") if fault in (faults := server.get_stage(stage["name"]).get("faults", {}))]:
+            start, end = min(start for start, _ in periods) - period[0], max(end for _, end in periods) - period[0]
+            usual_millis = usual_millis if rows else get_median([millis for second, millis in p99_by_second.items() if second + 1 < start])
+            recovery = next((second for second, millis in p99_by_second.items() if second >= end and millis <= 2 * usual_millis), math.nan)
+            worst_millis = max((millis for second, millis in p99_by_second.items() if start - 1 < second < end + 5), default=math.nan)
+            rows.append([fault, len(periods), start, end, worst_millis, recovery - end])
+    if rows:
+        print_table(["Fault", "Servers", "Start, s", "End, s", "p99 of the worst second, ms", f"Until p99 was below {format_number(2 * usual_millis)} ms, s"], rows)
 
 
 def print_machines(run: RunResults, period: Period) -> None:

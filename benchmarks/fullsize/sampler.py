@@ -11,6 +11,7 @@ from pathlib import Path
 from plan import ADMIN_PORT, KEEPALIVE_PORT, Plan
 from programs import request_url
 
+LOCAL_ADMIN_URL = f"http://127.0.0.1:{ADMIN_PORT}"
 SAMPLE_INTERVAL = 0.5
 # Goroutine dumps cost CPU time, so only one in this many servers takes them.
 STACK_SERVER_SPACING = 24
@@ -50,19 +51,19 @@ def read_machine_counters(interface: str) -> dict[str, int]:
     return counters
 
 
-def read_server_counters(admin_url: str) -> dict[str, int]:
+def read_server_counters() -> dict[str, int]:
     """Converts seconds to milliseconds, resident memory to MB and other bytes to kB."""
     counters = {}
-    for name, value in METRICS.findall((request_url(f"{admin_url}/metrics", 1) or b"").decode()):
+    for name, value in METRICS.findall((request_url(f"{LOCAL_ADMIN_URL}/metrics", 1) or b"").decode()):
         scale = 1e3 if "seconds" in name and "_count" not in name else 1e-6 if "resident" in name else 1e-3 if "bytes" in name else 1
         counters[name] = round(float(value) * scale)
     return counters
 
 
-def list_wait_sites(admin_url: str) -> set[str]:
+def list_wait_sites() -> set[str]:
     """Names a site by the innermost frame of this project, and the innermost one of backup or restore. All calls of the repository's driver are S3."""
     sites = set()
-    for block in (request_url(f"{admin_url}/debug/pprof/goroutine?debug=1", 1) or b"").decode().split("\n\n"):
+    for block in (request_url(f"{LOCAL_ADMIN_URL}/debug/pprof/goroutine?debug=1", 1) or b"").decode().split("\n\n"):
         frames = re.findall(r"^#\t0x\w+\t(\S+)\+0x", block, re.MULTILINE)
         if backup_frames := [frame for frame in frames if BACKUP_FRAME.search(frame)]:
             own_frame = next(frame for frame in frames if "stillpoint/internal" in frame)
@@ -75,7 +76,6 @@ class Sampler:
 
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
-        self.admin_url = f"http://127.0.0.1:{ADMIN_PORT}"
         self.rows: list[dict[str, int]] = []
 
     def get_columns(self) -> dict[str, list[int]]:
@@ -87,8 +87,8 @@ class Sampler:
         while True:
             counters = {"time_ms": round(time.time() * 1000)} | read_machine_counters(interface)
             if self.plan.role == "server":
-                counters |= read_server_counters(self.admin_url)
-                if self.plan.index % STACK_SERVER_SPACING == 0 and (sites := list_wait_sites(self.admin_url)):
+                counters |= read_server_counters()
+                if self.plan.index % STACK_SERVER_SPACING == 0 and (sites := list_wait_sites()):
                     waits.update(["dumps", *(f"wait:{site}" for site in sites)])
                     counters |= waits
             self.rows.append({name: value - previous[name] for name, value in counters.items() if value != previous[name]})

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from faults import inject_faults
 from output import reduce_histogram
 from plan import ADMIN_PORT, BUCKET, CLIENT_PORT, FLOOR_PORT, HUB_PORT, Plan, Stage
 from programs import REPOSITORY, Programs, create_bucket, request_url
@@ -149,7 +150,8 @@ class StageRun:
         is_successful = self.programs.run_process(
             name, min(self.deadline, start_time + self.stage.duration + 6), "transferfloor", "-hosts", ",".join(f"{host}:{FLOOR_PORT}" for host in plan.servers),
             "-start", start_time, "-index", plan.index if plan.role == "server" else -1, "-generators", plan.generator_count, "-log", "floor.data",
-            "-duration", f"{self.stage.duration}s", "-rate", self.stage.rate, "-hot-rate", min(5000, self.stage.rate * plan.server_count / 10))
+            "-duration", f"{self.stage.duration}s", "-rate", self.stage.rate, "-lanes", self.stage.connections,
+            "-hot-rate", min(5000, self.stage.rate * plan.server_count / 10))
         if floor := self.programs.read_json(f"{name}.out"):
             histograms = floor.pop("histograms", {})
             self.results["floor"] = floor | {window: reduce_histogram(histograms[window]) for window in ("quiet", "barrier") if histograms}
@@ -157,6 +159,8 @@ class StageRun:
 
     def run_load(self) -> bool:
         plan, stage = self.plan, self.stage
+        if plan.role == "server" and stage.faults:
+            self.results["faults"] = inject_faults(plan, self.programs, self.start_time + stage.faults, self.deadline)
         if plan.role != "generator":
             return True
         max_duration = max(self.deadline - self.start_time - stage.reserve, stage.duration + 5)
@@ -172,7 +176,7 @@ class StageRun:
                 stage.name, self.deadline, "stillpoint", "bench", "--workload", "payment", "--rate", stage.rate * plan.server_count,
                 "--accounts", round(plan.server_count * min(ACCOUNTS_PER_SERVER, 10 * stage.rate)), "--key-prefix", stage.name.partition("-")[0] + ":",
                 "--warmup", f"{WARM_UP_SECONDS}s", "--duration", f"{stage.duration}s", "--journal-ttl", f"{JOURNAL_TTL_SECONDS}s", "--series-interval", "1s",
-                "--instances", plan.generator_count, "--instance", plan.instance, "--hub", f"{plan.hub}:{HUB_PORT}", "--report-file", f"{stage.name}.json", *backup_flags)
+                "--connections", stage.connections, "--instances", plan.generator_count, "--instance", plan.instance, "--hub", f"{plan.hub}:{HUB_PORT}", "--report-file", f"{stage.name}.json", *backup_flags)
         finally:
             self.load_ended.set()
 

@@ -40,6 +40,7 @@ func BenchmarkScale(b *testing.B) {
 				*scaleSnapshotCount, report.CompleteCount, report.FirstAttemptCount, report.CheckedCount, report.ViolationCount, report.WritesPerSecond, report.ServerCPUSeconds/report.Seconds)
 			b.Logf("write p99 (slowest) in ms: quiet %v (%v), barrier %v (%v), export %v (%v)", report.Writes.Quiet.P99, report.Writes.Quiet.Max,
 				report.Writes.Barrier.P99, report.Writes.Barrier.Max, report.Writes.Export.P99, report.Writes.Export.Max)
+			b.ReportMetric(100*float64(report.CompleteCount)/float64(report.AttemptCount), "complete-attempts-%")
 			b.ReportMetric(report.MedianHoldMillis, "median-hold-ms")
 			b.ReportMetric(report.MaxHoldMillis, "worst-hold-ms")
 			if err := report.Err(); err != nil {

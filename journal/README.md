@@ -43,6 +43,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Rebuilding and restoring dense nodes](dense-rebuild.md)
 - [Leads on repeated recoveries, copies and restores](recovery-leads.md)
 - [The checksum decides what follows a recovery](partial-cuts.md)
+- [What limits snapshots and restores at 30 TB](requests-at-30-tb.md)
 - [Restore from checkpoints](checkpoints.md)
 - [Checks after a restore](checks-after-a-restore.md)
 - [Cuts after a restore](cuts-after-a-restore.md)
@@ -75,6 +76,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Where a transfer's time over the floor went](latency-against-the-floor.md)
 - [Transfers on four dense nodes](dense-transfers.md)
 - [What the commit protocol can still save](commit-per-batch.md)
+- [What would halve the cost of a transfer](halving-the-transfer-cost.md)
 - [What a transaction logs and stores](transaction-storage-cost.md)
 
 ## Replication
@@ -159,6 +161,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Scale on separate machines](scale-on-separate-machines.md)
 - [The payment load on 24 to 100 servers](payment-load-at-scale.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
+- [Payments and snapshots of 0.3.1 on 400 servers](payments-on-400-servers.md)
 - [The full-size run as one command](full-size-run.md)
 - [400 servers did not carry 500,000 transfers a second](collapse-at-400-servers.md)
 - [Membership at 400 and 1,000 nodes on one machine](membership-at-scale.md)

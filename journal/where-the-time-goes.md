@@ -92,7 +92,7 @@ The servers mostly wait, so the changes with the most to gain are in how they co
 
 ## Method
 
-`benchmarks/sample_machine.py` sampled each server four times a second, and took goroutine dumps on 16 of them. A server has finished a phase at the last growth of that phase's counter, or, in the restore in place,
+A script that is now part of `benchmarks/fullsize` sampled each server four times a second, and took goroutine dumps on 16 of them. A server has finished a phase at the last growth of that phase's counter, or, in the restore in place,
 when it has received 98% of its bytes, which gives the half and the 90% there. So those times can be 0.25 s late. Holds come from each server's histogram, and the phases' ends from `snapshot history` and `restore --json`.
 Two samplers died when their servers were killed, so the later rows cover 398 servers. Each server used one fixed S3 gateway.
 

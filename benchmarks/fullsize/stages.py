@@ -16,6 +16,7 @@ from faults import inject_faults
 from output import reduce_histogram
 from plan import ADMIN_PORT, BUCKET, CLIENT_PORT, FLOOR_PORT, HUB_PORT, Plan, Stage
 from programs import REPOSITORY, Programs, create_bucket, request_url
+from results import parse_time
 
 SHARDS_PER_SERVER, ACCOUNTS_PER_SERVER = 30, 5000
 WARM_UP_SECONDS, JOURNAL_TTL_SECONDS, SLOWDOWN_DELAY_SECONDS = 5, 20, 12
@@ -203,10 +204,10 @@ class StageRun:
         candidates = [("latest", False, 0.0)]
         for run in self.earlier_runs:
             bench = run.get_results()["bench"] or {}
-            candidates += [(snapshot["id"], "check" in snapshot, run.results["end_time"] - bench["check_seconds"])
+            candidates += [(snapshot["id"], "check" in snapshot, parse_time(bench["start_time"]) + snapshot["completion_seconds"])
                            for snapshot in bench.get("snapshots") or [] if snapshot["is_complete"]]
-        snapshot_id, _, load_end_time = max(reversed(candidates), key=lambda candidate: candidate[1])
-        return snapshot_id, load_end_time + JOURNAL_TTL_SECONDS
+        snapshot_id, _, completion_time = max(reversed(candidates), key=lambda candidate: candidate[1])
+        return snapshot_id, completion_time + JOURNAL_TTL_SECONDS + 1
 
     def restore_snapshot(self) -> bool:
         if not self.is_hub:

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
@@ -180,6 +181,25 @@ func runParallel(ctx context.Context, count int, task func(ctx context.Context, 
 		group.Go(func() error { return task(groupContext, index) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// runChecks runs all checks at once, and returns the error that running them in order would. It then cancels the others.
+func runChecks(ctx context.Context, checks ...func(context.Context) error) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make([]chan error, len(checks))
+	for index, check := range checks {
+		results[index] = make(chan error, 1)
+		running.Go(func() { results[index] <- check(ctx) })
+	}
+	for _, result := range results {
+		if err := <-result; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ignoreError returns nil if err is ignored, and otherwise err.

@@ -86,10 +86,7 @@ func (r *Repository) PublishStatement(ctx context.Context, statement Statement) 
 
 func (r *Repository) appendStatement(ctx context.Context, statement Statement) error {
 	clusterID, number := statement.ClusterID, statement.Number
-	if err := r.checkHeadNumber(ctx, clusterID, number-1, number); err != nil {
-		return err
-	}
-	if err := r.enforceSigning(ctx, clusterID); err != nil {
+	if err := r.checkAppend(ctx, clusterID, number-1, number); err != nil {
 		return err
 	}
 	if number == 1 {

@@ -38,11 +38,25 @@ func (o objectStore) readAnchor(ctx context.Context, clusterID string) (uint64, 
 // findHeadNumber returns the highest number in the sequence of a cluster, or 0. The listing and the anchor only
 // say where the search by name starts.
 func (o objectStore) findHeadNumber(ctx context.Context, clusterID string) (uint64, error) {
+	return o.findExpectedHeadNumber(ctx, clusterID, 0)
+}
+
+// findExpectedHeadNumber is findHeadNumber, and takes one round trip if its result is expectedNumber, which is 0 if unknown.
+func (o objectStore) findExpectedHeadNumber(ctx context.Context, clusterID string, expectedNumber uint64) (uint64, error) {
 	if !isClusterID(clusterID) {
 		return 0, fmt.Errorf("cluster id %.100q is not 1 to 64 digits and lowercase letters", clusterID)
 	}
-	var start, anchor uint64
+	var start, anchor, absentNumber uint64
 	var reads errgroup.Group
+	if expectedNumber > 0 {
+		reads.Go(func() error {
+			// After an error, the search repeats this read if it needs it.
+			if isPresent, err := o.hasObject(ctx, formatStatementName(clusterID, expectedNumber+1)); err == nil && !isPresent {
+				absentNumber = expectedNumber + 1
+			}
+			return nil
+		})
+	}
 	reads.Go(func() error {
 		name, err := o.driver.FindFirst(ctx, sequencePrefix+clusterID+"/", func(name string) bool { return parseStatementName(clusterID, name) != 0 })
 		start = parseStatementName(clusterID, name)
@@ -55,7 +69,12 @@ func (o objectStore) findHeadNumber(ctx context.Context, clusterID string) (uint
 	if err := reads.Wait(); err != nil {
 		return 0, ignoreError(err, driver.ErrNoDirectory)
 	}
-	hasStatement := func(number uint64) (bool, error) { return o.hasObject(ctx, formatStatementName(clusterID, number)) }
+	hasStatement := func(number uint64) (bool, error) {
+		if number == absentNumber {
+			return false, nil
+		}
+		return o.hasObject(ctx, formatStatementName(clusterID, number))
+	}
 	if anchor > start {
 		if last, err := driver.FindLastNumber(anchor-1, hasStatement); err != nil || last >= anchor {
 			return last, err
@@ -88,7 +107,7 @@ func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowe
 			return nil
 		}
 	}
-	switch number, err := r.findHeadNumber(ctx, clusterID); {
+	switch number, err := r.findExpectedHeadNumber(ctx, clusterID, lowest); {
 	case err != nil:
 		return err
 	case number < lowest:
@@ -97,4 +116,17 @@ func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowe
 		return fmt.Errorf("%w: the sequence of cluster %s ends at statement %d, expected %d", ErrForked, clusterID, number, highest)
 	}
 	return nil
+}
+
+// checkAppend is checkHeadNumber and enforceSigning, in one round trip. It writes nothing unless the head is as expected.
+func (r *Repository) checkAppend(ctx context.Context, clusterID string, lowest, highest uint64) error {
+	checkHead := func(ctx context.Context) error { return r.checkHeadNumber(ctx, clusterID, lowest, highest) }
+	enforceSigning := func(ctx context.Context) error { return r.enforceSigning(ctx, clusterID) }
+	if r.options.SigningKey == nil {
+		return runChecks(ctx, checkHead, enforceSigning)
+	}
+	if err := checkHead(ctx); err != nil {
+		return err
+	}
+	return enforceSigning(ctx) // It makes requests only the first time.
 }

@@ -129,7 +129,11 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 	if previous.Number > 0 {
 		ctx = RequireCluster(ctx, w.clusterID)
 	}
-	if err := w.checkRepository(ctx, previous, change); err != nil {
+	table, err := w.prepareChange(ctx, previous, change)
+	if table != nil {
+		defer table.Abort()
+	}
+	if err != nil {
 		return Statement{}, err
 	}
 	next := Statement{
@@ -147,7 +151,7 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 		next.Manifest, next.OldestNumber = nil, next.Number
 	}
 	if change.Cut != nil {
-		manifest, err := w.stageCut(ctx, previous, *change.Cut)
+		manifest, err := w.stageCut(ctx, previous, *change.Cut, table)
 		if err != nil {
 			return Statement{}, fmt.Errorf("cut %s: %w", change.Cut.Manifest.ID, err)
 		}
@@ -163,24 +167,68 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 	return next.encode()
 }
 
+// prepareChange checks the repository and the cut of change, if that has one. While it waits for those requests, it
+// encodes the cut's table. Unless that is nil, the caller aborts or commits it, also after an error.
+func (w *SequenceWriter) prepareChange(ctx context.Context, previous Statement, change Change) (table *PackWriter, err error) {
+	checkRepository := func(ctx context.Context) error { return w.checkRepository(ctx, previous, change) }
+	cut := change.Cut
+	if cut == nil {
+		return nil, checkRepository(ctx)
+	}
+	checkCut := func(checkContext context.Context) error {
+		packs, err := w.validateCut(previous.Manifest, *cut)
+		if err == nil {
+			err = runChecks(checkContext,
+				func(ctx context.Context) error { return w.checkEncryptionPolicy(ctx, cut.Manifest, packs) },
+				func(ctx context.Context) error {
+					return NewCutChecker(w.repository).checkPacksExist(ctx, selectNewestPacks(slices.Clone(packs)))
+				},
+				func(context.Context) (err error) { // The writer outlives the checks.
+					table, err = w.repository.encodeTable(ctx, cut.Manifest.ID, ShardTableName, cut.visitShards)
+					return err
+				})
+		}
+		if err != nil {
+			return fmt.Errorf("cut %s: %w", cut.Manifest.ID, err)
+		}
+		return nil
+	}
+	err = runChecks(ctx, checkRepository, checkCut)
+	return table, err
+}
+
+func (c *Cut) visitShards(visit func(Shard) error) error {
+	for _, shard := range c.Shards {
+		if err := visit(shard); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (w *SequenceWriter) checkRepository(ctx context.Context, previous Statement, change Change) error {
 	if previous.Number > 0 && previous.ClusterID != w.clusterID {
 		return fmt.Errorf("the previous statement is of cluster %s, expected %s", previous.ClusterID, w.clusterID)
 	}
-	if err := w.repository.checkHeadNumber(ctx, w.clusterID, previous.Number, previous.Number); err != nil {
+	var hashErr error
+	err := runChecks(ctx,
+		func(ctx context.Context) error {
+			return w.repository.checkAppend(ctx, w.clusterID, previous.Number, previous.Number)
+		},
+		func(ctx context.Context) error {
+			if previous.Number > 0 {
+				hashErr = w.repository.checkStatementHash(ctx, w.clusterID, previous.Number, previous.GetHash())
+			}
+			return nil
+		})
+	switch {
+	case err != nil:
 		return err
-	}
-	if previous.Number > 0 {
+	case errors.Is(hashErr, base.ErrCorrupt) || errors.Is(hashErr, errUnreadable):
 		// The cluster has published this number, and a copy of it writes only valid statements. So this is no fork.
-		err := w.repository.checkStatementHash(ctx, w.clusterID, previous.Number, previous.GetHash())
-		if errors.Is(err, base.ErrCorrupt) || errors.Is(err, errUnreadable) {
-			w.repository.reportDamage(err)
-		} else if err != nil {
-			return err
-		}
-	}
-	if err := w.repository.enforceSigning(ctx, w.clusterID); err != nil {
-		return err
+		w.repository.reportDamage(hashErr)
+	case hashErr != nil:
+		return hashErr
 	}
 	return w.repository.fillReserve(ctx, w.clusterID, change.countRequiredReserve(previous))
 }
@@ -205,17 +253,14 @@ func (s *Statement) addCut(manifest Manifest, cut Cut) {
 	}
 }
 
-// stageCut checks cut, stores its table and returns the finished manifest.
-func (w *SequenceWriter) stageCut(ctx context.Context, previous Statement, cut Cut) (Manifest, error) {
+// stageCut checks that cut continues its chains, commits its table and returns the finished manifest.
+func (w *SequenceWriter) stageCut(ctx context.Context, previous Statement, cut Cut, encodedTable *PackWriter) (Manifest, error) {
 	manifest := cut.Manifest
 	manifest.CutTime, manifest.CutStartTime, manifest.CutEndTime = manifest.CutTime.UTC(), manifest.CutStartTime.UTC(), manifest.CutEndTime.UTC()
 	manifest.SequenceNumber, manifest.stored = previous.Number+1, envelope{}
 	manifest.Predecessor = cmp.Or(previous.NewestSnapshot, manifest.Predecessor)
 	if manifest.Kind == KindPoint {
 		manifest.Predecessor = Link{}
-	}
-	if err := w.checkCut(ctx, previous.Manifest, cut); err != nil {
-		return Manifest{}, err
 	}
 	var earlierTables []TableReference
 	var err error
@@ -225,14 +270,18 @@ func (w *SequenceWriter) stageCut(ctx context.Context, previous Statement, cut C
 	if err != nil {
 		return Manifest{}, err
 	}
-	table, err := w.repository.writeTable(ctx, manifest.ID, ShardTableName, func(add func(Shard) error) error {
-		for _, shard := range cut.Shards {
-			if err := add(shard); err != nil {
-				return err
+	var table TableReference
+	err = runChecks(ctx,
+		func(ctx context.Context) error {
+			if manifest.Kind == KindPoint || earlierTables == nil {
+				return nil
 			}
-		}
-		return nil
-	})
+			return wrapChainDamage(w.repository.visitEntries(ctx, earlierTables, 1, 1, func(Shard) error { return nil }))
+		},
+		func(ctx context.Context) (err error) {
+			table, err = w.repository.commitTable(ctx, encodedTable)
+			return err
+		})
 	if err != nil {
 		return Manifest{}, err
 	}
@@ -241,43 +290,45 @@ func (w *SequenceWriter) stageCut(ctx context.Context, previous Statement, cut C
 	return manifest, nil
 }
 
-// checkCut checks the entries of cut and the packs that it adds.
-func (w *SequenceWriter) checkCut(ctx context.Context, previous *Manifest, cut Cut) error {
+// validateCut checks the entries of cut, and returns the packs that it adds.
+func (w *SequenceWriter) validateCut(previous *Manifest, cut Cut) ([]Pack, error) {
 	if err := checkOwnID(w.clusterID, cut.Manifest.ID); err != nil {
-		return err
+		return nil, err
 	}
 	if previous != nil && getAttemptNumber(cut.Manifest.ID) <= getAttemptNumber(previous.ID) {
-		return fmt.Errorf("its number is not higher than that of the previous cut %s", previous.ID)
+		return nil, fmt.Errorf("its number is not higher than that of the previous cut %s", previous.ID)
 	}
 	if err := cut.checkInheritance(previous); err != nil {
-		return err
+		return nil, err
 	}
 	if len(cut.Shards) != cut.Manifest.ShardCount {
-		return fmt.Errorf("%d shards were given, expected %d", len(cut.Shards), cut.Manifest.ShardCount)
+		return nil, fmt.Errorf("%d shards were given, expected %d", len(cut.Shards), cut.Manifest.ShardCount)
 	}
 	for index, shard := range cut.Shards {
 		if int(shard.ID) != index+1 {
-			return fmt.Errorf("shard %d was given instead of shard %d", shard.ID, index+1)
+			return nil, fmt.Errorf("shard %d was given instead of shard %d", shard.ID, index+1)
 		}
 		if err := checkEntry(shard, w.clusterID); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	packs, keyID := ListPacks(cut.Shards), ComputeKeyID(cut.Manifest.Recipients)
 	for _, pack := range packs {
 		if getAttemptNumber(pack.SnapshotID) > getAttemptNumber(cut.Manifest.ID) {
-			return fmt.Errorf("pack %s has a higher number than the cut", pack.GetPath())
+			return nil, fmt.Errorf("pack %s has a higher number than the cut", pack.GetPath())
 		}
 		if pack.KeyID != keyID {
-			return fmt.Errorf("pack %s is not encrypted for the recipients in the snapshot settings", pack.GetPath())
+			return nil, fmt.Errorf("pack %s is not encrypted for the recipients in the snapshot settings", pack.GetPath())
 		}
 	}
-	if keyID == "" && len(packs) > 0 {
-		if err := w.repository.enforcePolicy(ctx, encryptedPrefix, false, 0, errPlaintextRefused); err != nil {
-			return err
-		}
+	return packs, nil
+}
+
+func (w *SequenceWriter) checkEncryptionPolicy(ctx context.Context, manifest Manifest, addedPacks []Pack) error {
+	if len(manifest.Recipients) > 0 || len(addedPacks) == 0 {
+		return nil
 	}
-	return NewCutChecker(w.repository).checkPacksExist(ctx, selectNewestPacks(packs))
+	return w.repository.enforcePolicy(ctx, encryptedPrefix, false, 0, errPlaintextRefused)
 }
 
 // selectNewestPacks returns the packs of the last maxCheckedUploadCount uploads. It reuses the memory of packs.
@@ -317,9 +368,6 @@ func (w *SequenceWriter) continueChains(ctx context.Context, previous *Manifest,
 		}
 	}
 	tables, err := w.adoptMerge(*previous)
-	if err == nil && cut.Manifest.Kind != KindPoint {
-		err = w.repository.visitEntries(ctx, tables, 1, 1, func(Shard) error { return nil })
-	}
 	return tables, wrapChainDamage(err)
 }
 

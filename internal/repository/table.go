@@ -49,11 +49,19 @@ func formatEntryKey(id base.ShardID) []byte { return binary.BigEndian.AppendUint
 // writeTable stores the entries that produce passes to its argument, in order of shard id. Repeating it
 // succeeds if the entries are the same. Otherwise it returns driver.ErrExists.
 func (r *Repository) writeTable(ctx context.Context, id, name string, produce func(add func(Shard) error) error) (TableReference, error) {
-	writer, err := r.newPlaintextWriter(ctx, id, name)
+	writer, err := r.encodeTable(ctx, id, name, produce)
 	if err != nil {
 		return TableReference{}, err
 	}
-	defer writer.Abort()
+	return r.commitTable(ctx, writer)
+}
+
+// encodeTable is the first half of writeTable, and makes nothing visible. The caller aborts the result, or calls commitTable.
+func (r *Repository) encodeTable(ctx context.Context, id, name string, produce func(add func(Shard) error) error) (*PackWriter, error) {
+	writer, err := r.newPlaintextWriter(ctx, id, name)
+	if err != nil {
+		return nil, err
+	}
 	var entry []byte
 	ids := make(idSet)
 	err = produce(func(shard Shard) error {
@@ -65,10 +73,15 @@ func (r *Repository) writeTable(ctx context.Context, id, name string, produce fu
 		return writer.Add(formatEntryKey(shard.ID), entry)
 	})
 	if err := errors.Join(err, writer.FinishPiece(0)); err != nil {
-		return TableReference{}, err
+		writer.Abort()
+		return nil, err
 	}
-	_, err = writer.Commit()
-	piece := writer.pieces[0]
+	return writer, nil
+}
+
+func (r *Repository) commitTable(ctx context.Context, writer *PackWriter) (TableReference, error) {
+	_, err := writer.Commit()
+	piece, pack := writer.pieces[0], writer.object.pack
 	if errors.Is(err, driver.ErrExists) {
 		// Without a checksum, the check compares the hashes.
 		piece.Checksum = 0
@@ -76,7 +89,12 @@ func (r *Repository) writeTable(ctx context.Context, id, name string, produce fu
 			err = checkErr
 		}
 	}
-	return TableReference{ID: id, Name: name, Size: piece.Length, RootLength: piece.RootLength, RootHash: piece.RootHash}, err
+	return TableReference{ID: pack.SnapshotID, Name: pack.Name, Size: piece.Length, RootLength: piece.RootLength, RootHash: piece.RootHash}, err
+}
+
+// CheckTable reads all of table, and compares its hashes. It decodes no entry.
+func (r *Repository) CheckTable(ctx context.Context, table TableReference) error {
+	return NewPackChecker(r).CheckPiece(ctx, table.getPiece(), nil)
 }
 
 // visitEntries combines the entries of the shards first to last in tables, which are oldest first.

@@ -92,4 +92,7 @@ func printSnapshotOutcome(output io.Writer, outcome *catalog.Outcome) {
 		_, _ = fmt.Fprintf(output, "cut time\t%s\nlongest hold\t%.2f ms\nuploaded\t%s\n",
 			outcome.CutTime.Format(time.RFC3339Nano), outcome.MaxHoldMillis, formatBytes(outcome.UploadedBytes))
 	}
+	if outcome.IsCheckPending {
+		_, _ = fmt.Fprintln(output, "reread\tcontinues in the background")
+	}
 }

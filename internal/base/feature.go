@@ -102,8 +102,8 @@ const (
 	// FeatureStandIns is the barrier's tag in Raft batches, and the barrier in which followers hold for a late leader.
 	FeatureStandIns Feature = 6
 
-	// FeatureOverlappingCuts is the attempt that starts while its predecessor commits, and the scrub that follows COMPLETE.
-	FeatureOverlappingCuts Feature = 6
+	// FeatureFastCommit is the pending check of a COMPLETE snapshot, and the attempt that starts right after another.
+	FeatureFastCommit Feature = 6
 
 	// FeatureRelief is the delay that a node reports in its Raft batches, by which its replica sets take its leaderships.
 	FeatureRelief Feature = 6

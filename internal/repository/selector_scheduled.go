@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,9 @@ import (
 
 // scheduledPrefix precedes the time in the selector of a scheduled snapshot.
 const scheduledPrefix = "scheduled@"
+
+// maxReplacementDistance is the number of scheduled snapshots after a FAILED one that are searched for its replacement.
+const maxReplacementDistance = 16
 
 // IsScheduledSelector reports whether selector has the form scheduled@TIME.
 func IsScheduledSelector(selector string) bool { return strings.HasPrefix(selector, scheduledPrefix) }
@@ -47,10 +51,15 @@ func (s Selector) findScheduled(ctx context.Context, clusterID string, scheduled
 	})
 	slices.SortStableFunc(scheduled, func(a, b Event) int { return a.CutTime.Compare(b.CutTime) })
 	// One scheduled request runs at a time, so the snapshot is the first from scheduledTime on. It is the last
-	// before that time if a coordinator with a slower clock has taken the request over.
+	// before that time if a coordinator with a slower clock has taken the request over. The replacements of a FAILED one follow it.
 	next, _ := slices.BinarySearchFunc(scheduled, scheduledTime, func(event Event, limit time.Time) int { return event.CutTime.Compare(limit) })
-	for _, event := range scheduled[max(next-1, 0):min(next+1, len(scheduled))] {
+	var failedErr error
+	for index := max(next-1, 0); index < len(scheduled) && (index <= next || failedErr != nil && index <= next+maxReplacementDistance); index++ {
+		event := scheduled[index]
 		manifest, err := s.repository.ReadManifest(ctx, event.Snapshot.ID)
+		if errors.Is(err, ErrFailed) {
+			manifest, _ = s.repository.ReadFailedManifest(ctx, event.Snapshot.ID) // Without it, the time is inferred.
+		}
 		actualTime := manifest.ScheduledTime
 		if actualTime.IsZero() {
 			actualTime = inferScheduledTime(history.Events, event.CutTime)
@@ -58,6 +67,8 @@ func (s Selector) findScheduled(ctx context.Context, clusterID string, scheduled
 		isUnusable := IsDamage(err) || isUnverified(err) || errors.Is(err, ErrFailed)
 		switch {
 		case !actualTime.Equal(scheduledTime) && (err == nil || isUnusable):
+		case errors.Is(err, ErrFailed):
+			failedErr = err
 		case err != nil:
 			return nil, err
 		case !history.Head.canSelect(manifest):
@@ -66,7 +77,7 @@ func (s Selector) findScheduled(ctx context.Context, clusterID string, scheduled
 			return &manifest, event.Snapshot.checkManifest(manifest)
 		}
 	}
-	return nil, errors.Join(history.Problems...)
+	return nil, cmp.Or(failedErr, errors.Join(history.Problems...))
 }
 
 // inferScheduledTime stands in for an absent Manifest.ScheduledTime. It returns the last time up to cutTime at which

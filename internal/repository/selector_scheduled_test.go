@@ -59,6 +59,19 @@ func TestScheduledTimeSelectsExactlyItsSnapshot(t *testing.T) {
 	c.expectRefusal(formatSelector(110*time.Minute), ErrNoCandidate, replaced.ID)
 }
 
+func TestScheduledTimeSelectsTheReplacementOfAFailedSnapshot(t *testing.T) {
+	c, _ := newMapCluster(t)
+	dueTime := roundUp(c.now.Add(time.Hour), time.Hour)
+	publish := func(scheduled, offset time.Duration) Manifest {
+		return c.publishCutAt(KindScheduled, dueTime.Add(offset), func(cut *Cut) { cut.Manifest.ScheduledTime = dueTime.Add(scheduled) })
+	}
+	failed, selector := publish(0, time.Millisecond), "scheduled"+formatTimeSelector(dueTime)
+	c.publish(Change{Events: []Event{{Kind: EventDamage, Snapshot: failed.GetLink(), Reason: "lost"}}})
+	publish(time.Second, time.Second)
+	c.expectRefusal(selector, ErrFailed, failed.ID)
+	c.expectResolved(selector, publish(0, 2*time.Second))
+}
+
 func TestTimeOutsideRecoveryPointsIsRefusedIfTheNextCutIsNearer(t *testing.T) {
 	c, _ := newMapCluster(t)
 	startTime := c.now.Add(time.Hour)

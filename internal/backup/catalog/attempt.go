@@ -65,7 +65,9 @@ type run struct {
 	coordinator     *barrier.Coordinator
 	start           Clock
 	chainExtension
-	cut *repository.Cut
+	// commitSteps lists the steps after StepQueue that have started.
+	commitSteps []startedStep
+	cut         *repository.Cut
 	// isCutDuringRestore is read when the cut is validated, because the export can take hours.
 	isCutDuringRestore bool
 	// hasSeenPartialMark outlasts a repair that is confirmed after the barrier, and that the cut may therefore lack.
@@ -158,6 +160,7 @@ func (r *attemptRunner) recordAttempt() {
 	attempt.IsRecoveryPoint = !slices.ContainsFunc(c.Requests, func(request Request) bool {
 		return request.State == StateRunning && !strings.HasPrefix(request.ID, PointRequestPrefix)
 	})
+	attempt.WaitMillis, r.requestTime = convertToMillis(r.getRequestWait()), barrier.Never
 	c.Attempts = append(c.Attempts, attempt)
 	for index := range c.Requests {
 		if request := &c.Requests[index]; r.canServeRequest(*request) {
@@ -302,7 +305,7 @@ func (r *attemptRunner) describeCut(shards []repository.Shard, isReplaced, hasCh
 	return cut
 }
 
-func (r *attemptRunner) decideCut(decision *Decision) {
+func (r *attemptRunner) decideCut(decision *Decision, result StageResult) {
 	c, attempt, manifest := &r.catalog, r.getAttempt(), &r.cut.Manifest
 	attempt.State, attempt.UploadedBytes = StateCommitting, r.chains.extendChains(&r.chainExtension)
 	c.UploadedBytes += attempt.UploadedBytes
@@ -324,6 +327,11 @@ func (r *attemptRunner) decideCut(decision *Decision) {
 		decision.Snapshot = &Snapshot{Link: decision.Cut, Number: attempt.Number, CutTime: attempt.CutTime,
 			Kind: manifest.Kind, UploadedBytes: attempt.UploadedBytes, IsReplaced: manifest.IsReplaced, IsPartial: manifest.IsPartial()}
 	}
+	if result.IsCheckPending {
+		decision.PendingCheck = r.describePendingCheck()
+	}
+	r.startCommitStep(StepCheck, r.now.Monotonic-result.CheckDuration)
+	r.startCommitStep(StepDecide, r.now.Monotonic)
 }
 
 // completeCut follows the publication of decision, which need not have a cut.
@@ -338,6 +346,9 @@ func (r *attemptRunner) completeCut(decision *Decision) {
 	if decision.Snapshot != nil {
 		r.insertSnapshot(*decision.Snapshot)
 		r.catalog.Schedule.IsMissed = r.catalog.Schedule.IsMissed && decision.Snapshot.IsPartial
+	}
+	if decision.PendingCheck != nil {
+		r.addPendingCheck(*decision.PendingCheck)
 	}
 	if r.step == stepCommitting {
 		r.hasDeferred = false
@@ -405,6 +416,7 @@ func (r *attemptRunner) endRun(attempt *Attempt) {
 	r.closeUpload(attempt.ID)
 	r.retries.planNextStart(attempt, &r.run)
 	r.points.finishPointAttempt(attempt)
+	r.updateRequestTime()
 	// Merges after a cut that only adopts others would call for another such cut, without end.
 	isOnlyAdoption := r.point != nil && len(r.adopted) > 0 && r.catalog.Settings.RecoveryInterval == 0
 	if !attempt.State.NeedsRetry() && !isOnlyAdoption {
@@ -412,35 +424,6 @@ func (r *attemptRunner) endRun(attempt *Attempt) {
 	}
 	r.run = run{}
 }
-
-// describeProgress copies the coordinator's figures to attempt. Times are offsets from one reading
-// of the wall clock, so they stay ordered if that clock is stepped.
-func (r *attemptRunner) describeProgress(now Clock, attempt *Attempt) {
-	status := r.coordinator.GetStatus()
-	attempt.Phase, attempt.MemberCount, attempt.MaxHoldMillis = status.GetPhase(), status.MemberCount, convertToMillis(status.LongestHold.Duration)
-	attempt.ExportedShardCount, attempt.ProcessedBytes, attempt.TotalBytes = status.PieceCount, status.ProcessedBytes, max(status.TotalBytes, status.ProcessedBytes)
-	attempt.Phases, attempt.PendingMembers = make([]PhaseTiming, len(status.Phases)), r.coordinator.ListPendingMembers()
-	endTime := now.Monotonic
-	for index, phase := range slices.Backward(status.Phases) {
-		offset := phase.StartTime - r.start.Monotonic
-		timing := PhaseTiming{Phase: phase.Phase, StartMillis: convertToMillis(offset), DurationMillis: convertToMillis(endTime - phase.StartTime)}
-		for _, member := range phase.Slowest {
-			timing.Slowest = append(timing.Slowest, MemberTiming{Node: member.Node, DurationMillis: convertToMillis(member.Duration)})
-		}
-		attempt.Phases[index], endTime = timing, phase.StartTime
-		switch phase.Phase {
-		case barrier.PhaseAcquire:
-			attempt.BarrierTime = r.start.Wall.Add(offset)
-		case barrier.PhaseCut:
-			attempt.CutTime = r.start.Wall.Add(offset)
-		case barrier.PhaseExport:
-			attempt.ValidationTime = r.start.Wall.Add(offset)
-			attempt.RemainingSeconds = estimateRemainingSeconds(status.Progress, now.Monotonic-phase.StartTime)
-		}
-	}
-}
-
-func convertToMillis(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 func truncateText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxTextLength)], "")

@@ -131,6 +131,8 @@ type Header struct {
 	NeedsCollection bool `json:"needs_collection,omitempty"`
 	// SuspectedPaths lists the objects that a reader could not use, until a scrub has judged them. It is read-only.
 	SuspectedPaths []string `json:"suspected_paths,omitempty"`
+	// PendingChecks lists the snapshots whose checks have not ended, oldest first. It is read-only.
+	PendingChecks []PendingCheck `json:"pending_checks,omitempty"`
 	// UnsuffixedHolds lists the cluster's own holds that lack InternalHoldSuffix. It is read-only.
 	UnsuffixedHolds []Hold `json:"unsuffixed_holds,omitempty"`
 	// IsDeletionDenied is set while the coordinator lacks the permission to delete objects.
@@ -243,8 +245,12 @@ type Attempt struct {
 	Reason string        `json:"reason"`
 	Cause  barrier.Cause `json:"cause,omitempty"`
 	Member base.NodeID   `json:"member,omitempty"`
+	// IsCheckPending is set while the check of a published snapshot continues.
+	IsCheckPending bool `json:"is_check_pending,omitempty"`
 
-	StartTime time.Time `json:"start_time"`
+	// WaitMillis is the time before StartTime in which a request waited, and no attempt served it.
+	WaitMillis float64   `json:"wait_ms,omitempty"`
+	StartTime  time.Time `json:"start_time"`
 	// BarrierTime is when ACQUIRE was sent. It is zero if it was not, or if the coordinator was
 	// lost before it could record the time.
 	BarrierTime time.Time `json:"barrier_time,omitzero"`
@@ -269,22 +275,6 @@ type Attempt struct {
 	PendingMembers []base.NodeID `json:"pending_members,omitempty"`
 }
 
-// PhaseTiming is one bar of an attempt's timeline.
-type PhaseTiming struct {
-	Phase barrier.Phase `json:"phase"`
-	// StartMillis is relative to the attempt's StartTime.
-	StartMillis    float64 `json:"start_ms"`
-	DurationMillis float64 `json:"duration_ms"`
-	// Slowest lists the last members to answer, slowest first.
-	Slowest []MemberTiming `json:"slowest,omitempty"`
-}
-
-// MemberTiming is how long a phase waited for one member.
-type MemberTiming struct {
-	Node           base.NodeID `json:"node"`
-	DurationMillis float64     `json:"duration_ms"`
-}
-
 // The ids of the cluster's own requests start with InternalRequestPrefix, which clients cannot use.
 const (
 	InternalRequestPrefix = "internal/"
@@ -306,6 +296,8 @@ type Request struct {
 	LastNumber  uint64 `json:"last_number,omitempty"`
 	// ScheduledTime is when a request with IsScheduled was due.
 	ScheduledTime time.Time `json:"scheduled_time,omitzero"`
+	// ReplacementCount is the number of snapshots for this demand that their pending checks have found damaged.
+	ReplacementCount int `json:"replacement_count,omitempty"`
 	// State is StateRunning until the request has its answer.
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`
@@ -323,6 +315,7 @@ type Outcome struct {
 	MaxHoldMillis  float64   `json:"max_hold_ms"`
 	UploadedBytes  int64     `json:"uploaded_bytes"`
 	Attempts       []Attempt `json:"attempts"`
+	IsCheckPending bool      `json:"is_check_pending,omitempty"`
 	// CatchUp is set while the request waits for uploads that are too large for an attempt.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 }
@@ -333,7 +326,7 @@ func NewOutcome(state State, reason string, attempts []Attempt) Outcome {
 	if len(attempts) > 0 {
 		last := &attempts[len(attempts)-1]
 		outcome.ID, outcome.CutTime, outcome.CompletionTime = last.ID, last.CutTime, last.CompletionTime
-		outcome.MaxHoldMillis, outcome.UploadedBytes = last.MaxHoldMillis, last.UploadedBytes
+		outcome.MaxHoldMillis, outcome.UploadedBytes, outcome.IsCheckPending = last.MaxHoldMillis, last.UploadedBytes, last.IsCheckPending
 	}
 	return outcome
 }

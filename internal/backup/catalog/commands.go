@@ -210,6 +210,9 @@ func (m *Manager) SetDamage(now Clock, id, reason string) []Action {
 			attempt.State, attempt.Cause, attempt.Reason = outcome.State, outcome.Cause, outcome.Reason
 		}
 	}
+	if isDamaged {
+		m.attempts.requests.replaceDamagedSnapshot(id)
+	}
 	return m.advance()
 }
 

@@ -43,6 +43,9 @@ type testCluster struct {
 	earlierTerms   []base.TermEnd
 	lostEntryCount uint64
 	sizeDeviation  int64
+	// isCheckPending and checkDuration are those of the StageResult of each snapshot.
+	isCheckPending bool
+	checkDuration  time.Duration
 	// staged holds the changes that Statement.Encoded indexes, and published those of the sequence.
 	staged, published []repository.Change
 	// chains holds the published chain of shard i+1 at index i.
@@ -164,6 +167,9 @@ func (c *testCluster) answerStage(stage Stage) []Action {
 	result := StageResult{Encoded: []byte(strconv.Itoa(len(c.staged))), Cut: stage.Previous.Cut, SigningKey: "signer"}
 	if stage.Change.Cut != nil {
 		result.Cut.ID = stage.Change.Cut.Manifest.ID
+		if stage.Change.Cut.Manifest.Kind != repository.KindPoint {
+			result.IsCheckPending, result.CheckDuration = c.isCheckPending, c.checkDuration
+		}
 	}
 	c.staged = append(c.staged, stage.Change)
 	return c.manager.OnStaged(c.now, stage.Ticket, result, nil)

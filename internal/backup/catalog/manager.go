@@ -125,7 +125,7 @@ func connectParts(state *termState) *Manager {
 // NewManager takes over the stored catalog. It finishes a recorded decision and fails any other
 // unfinished attempt. Call Tick next.
 func NewManager(config Config, stored Catalog, now Clock) *Manager {
-	m := connectParts(&termState{config: config, now: now})
+	m := connectParts(&termState{config: config, now: now, requestTime: barrier.Never})
 	if config.Target.Repository == "" && stored.Series != config.Target.Series {
 		// `node fork` has made this another cluster, which keeps only the settings.
 		stored = Catalog{Header: Header{Settings: stored.Settings, LossCount: stored.LossCount}}
@@ -150,6 +150,7 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 		m.attempts.points.pointAttemptCount = 0
 		m.cleanup.scheduleReclaim()
 	}
+	m.updateRequestTime()
 	m.chains.recoverMerges()
 	m.attempts.recoverAttempt()
 	return m

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -32,10 +33,26 @@ func (m *Manager) SubmitForUser(now Clock, requestID string, maxAttempts int, us
 		return nil, fmt.Errorf("%d snapshot requests are already waiting: %w", maxPendingRequestCount, ErrConflict)
 	}
 	m.now = now
-	m.catalog.Requests = append(m.catalog.Requests, Request{ID: requestID, MaxAttempts: maxAttempts, User: user, State: StateRunning})
-	m.markChanged()
+	m.attempts.requests.addRequest(Request{ID: requestID, MaxAttempts: maxAttempts, User: user})
 	return m.advance(), nil
 }
+
+func (q requestQueue) addRequest(request Request) {
+	request.State = StateRunning
+	q.catalog.Requests = append(q.catalog.Requests, request)
+	q.updateRequestTime()
+	q.markChanged()
+}
+
+// updateRequestTime follows the arrival of a request, and the end of a request or an attempt.
+func (s *termState) updateRequestTime() {
+	s.requestTime = min(s.requestTime, s.now.Monotonic)
+	if s.catalog.countPendingRequests() == 0 {
+		s.requestTime = barrier.Never
+	}
+}
+
+func (s *termState) getRequestWait() time.Duration { return max(s.now.Monotonic-s.requestTime, 0) }
 
 // HasRequest reports whether a request has been submitted.
 func (m *Manager) HasRequest(requestID string) bool { return m.catalog.findRequest(requestID) != nil }
@@ -86,6 +103,7 @@ func (q requestQueue) answerRequest(request *Request, state State, reason string
 		q.recordMisses(1)
 	}
 	q.reports = append(q.reports, ReportRequest{Request: *request, Outcome: NewOutcome(state, reason, q.catalog.listAttemptsOf(request))})
+	q.updateRequestTime()
 	q.markChanged()
 }
 

@@ -46,9 +46,17 @@ func (c *Catalog) SelectExpired(retention Retention) []string {
 	for _, hold := range c.Holds {
 		isKept[hold.ID] = true
 	}
+	for _, check := range c.PendingChecks {
+		isKept[check.ID] = true
+	}
 	// A kept point may displace no snapshot. Neither may a PARTIAL cut, or one of data that a restore was
 	// replacing, displace those that an operator would restore.
-	for _, selected := range [][]Snapshot{candidates, slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsKeptPoint })} {
+	selections := [][]Snapshot{candidates, slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsKeptPoint })}
+	// Nor may a snapshot that its pending check can still fail.
+	for _, selected := range selections {
+		selections = append(selections, slices.DeleteFunc(slices.Clone(selected), func(snapshot Snapshot) bool { return c.IsCheckPending(snapshot.ID) }))
+	}
+	for _, selected := range selections {
 		retention.markKept(selected, isKept)
 		retention.markKept(slices.DeleteFunc(slices.Clone(selected), func(snapshot Snapshot) bool { return snapshot.IsPartial || c.hasReplacedData(snapshot) }), isKept)
 	}

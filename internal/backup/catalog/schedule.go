@@ -35,7 +35,7 @@ func (q requestQueue) advanceSchedule() {
 			q.recordMisses(1)
 		} else {
 			id := fmt.Sprintf("%sscheduled-%d-%d", InternalRequestPrefix, q.config.Term, q.version)
-			q.catalog.Requests = append(q.catalog.Requests, Request{ID: id, IsScheduled: true, ScheduledTime: schedule.NextTime.Add(skippedCount * interval).UTC(), State: StateRunning})
+			q.addRequest(Request{ID: id, IsScheduled: true, ScheduledTime: schedule.NextTime.Add(skippedCount * interval).UTC()})
 		}
 		schedule.NextTime = findNextMultiple(q.now.Wall, interval)
 		q.markChanged()

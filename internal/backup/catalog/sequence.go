@@ -49,6 +49,8 @@ type Decision struct {
 	ChildGeneration base.Generation `json:"child_generation,omitempty"`
 	// ClusterEvents has the statement's events for selectClusterEvents.
 	ClusterEvents []repository.Event `json:"cluster_events,omitempty"`
+	// PendingCheck is set if the check of Snapshot has not ended.
+	PendingCheck *PendingCheck `json:"pending_check,omitempty"`
 	// HasLostWrites is set if a shard has since gone back to before the statement's cut.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 }
@@ -128,6 +130,9 @@ func (p *publisher) advanceSequence() {
 	case c.Decision != nil:
 		if isFirstTry := p.statementTime == 0; isFirstTry {
 			p.commitDeadline = now + CommitTimeout // The time that the system group took is not the repository's.
+			if p.attempts.isDecided() {
+				p.attempts.startCommitStep(StepPublish, now)
+			}
 		}
 		if now >= p.commitDeadline {
 			p.handlePublishTimeout()
@@ -156,6 +161,7 @@ func (p *publisher) startStaging() {
 	}
 	if p.attempts.step == stepExported {
 		p.attempts.step, change.Cut = stepCommitting, p.attempts.cut
+		p.attempts.startCommitStep(StepStage, p.now.Monotonic)
 	}
 	p.lastTicket++
 	p.staging = &Stage{Target: c.GetTarget(), Ticket: p.lastTicket, Previous: c.Head, Change: change, Settings: c.Settings}
@@ -169,6 +175,9 @@ type StageResult struct {
 	Cut     repository.Link
 	// SigningKey is the public key that signs the statement, if any. The first one becomes mandatory.
 	SigningKey string
+	// CheckDuration is the time of StepCheck. IsCheckPending is set if the check of a snapshot needs more.
+	CheckDuration  time.Duration
+	IsCheckPending bool
 }
 
 // OnStaged answers the Stage with the given ticket.
@@ -226,7 +235,7 @@ func (p *publisher) decide(result StageResult) {
 	c.Events = c.Events[len(change.Events):]
 	c.AbandonedUploads = slices.DeleteFunc(c.AbandonedUploads, func(id string) bool { return slices.Contains(change.AbandonedUploads, id) })
 	if change.Cut != nil {
-		p.attempts.decideCut(decision)
+		p.attempts.decideCut(decision, result)
 	}
 	c.Decision = decision
 	p.markChanged()

@@ -24,6 +24,8 @@ type termState struct {
 	// coordinator may fail an attempt that its successor has already completed.
 	reports, storingReports []Action
 
+	// requestTime is the monotonic time since which a request has waited for an attempt to start, or barrier.Never.
+	requestTime time.Duration
 	// statementError is set from a failure until the next statement is published.
 	statementError error
 }

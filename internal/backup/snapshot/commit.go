@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
@@ -106,10 +107,10 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 	}
 	if errors.Is(err, repository.ErrChainDamaged) {
 		err = errors.Join(err, c.addSuspectedPaths(ctx, repository.ListNamedObjects(err.Error(), action.Series)))
-	} else if err == nil && cut != nil && cut.Manifest.Kind != repository.KindPoint {
-		err = c.checkCutObjects(ctx, store, *statement.Manifest, c.resetChains)
 	} else if err == nil && cut != nil {
-		err = c.checkPointObjects(ctx, store, *statement.Manifest)
+		checkTime := time.Now()
+		result.IsCheckPending, err = c.checkNewCut(ctx, store, *statement.Manifest)
+		result.CheckDuration = time.Since(checkTime)
 	}
 	if err != nil {
 		return result, err
@@ -120,6 +121,20 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 		result.Cut = statement.Manifest.GetLink()
 	}
 	return result, nil
+}
+
+// checkNewCut fails if manifest needs a damaged object. isPending means that runPendingChecks must continue the check.
+func (c *coordinator) checkNewCut(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (isPending bool, err error) {
+	switch {
+	case manifest.Kind == repository.KindPoint:
+		return false, c.checkPointObjects(ctx, store, manifest)
+	case manifest.Kind == repository.KindSafety:
+		return false, c.checkSafetySnapshot(ctx, store, manifest)
+	case c.system.GetTopology().ClusterVersion.Supports(base.FeatureFastCommit):
+		return c.checkSnapshotBriefly(ctx, store, manifest)
+	default:
+		return false, c.checkCutObjects(ctx, store, manifest, c.resetChains)
+	}
 }
 
 func (c *coordinator) resetChains(shards map[base.ShardID]bool) {

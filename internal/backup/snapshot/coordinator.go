@@ -61,6 +61,9 @@ type coordinator struct {
 	// verified is replaced, and damagedParent cleared, when a restore begins.
 	verified      atomic.Pointer[verifiedPieces]
 	damagedParent atomic.Pointer[damagedParent]
+	// earlyCheck is that of the last attempt for a snapshot, and checkedTables the result of the last checkTablesBeforeFence.
+	earlyCheck    atomic.Pointer[earlyCheck]
+	checkedTables atomic.Pointer[checkedTables]
 	// confirmedTime is the last covered time after which the repository has answered.
 	confirmedTime atomic.Pointer[time.Time]
 	// splitRuns is the last result of findUnflaggedPoints. It needs mutex.
@@ -112,6 +115,8 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	go c.followOwnership()
 	go c.scrubSuspectedPaths()
+	go c.runEarlyChecks()
+	go c.runPendingChecks()
 	go c.verifyParents()
 	go c.confirmCoveredTimes()
 	go c.watchPartialFlags()

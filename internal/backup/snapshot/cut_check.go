@@ -16,7 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
-// These bound the checks before a cut is decided. The scrub covers what they have no time for.
+// These bound the checks of a new cut. The scrub covers what they have no time for.
 const (
 	// maxPresenceCheckDuration bounds the listings that show that the packs of a recovery point exist. Those take
 	// at most one part in pointCheckDivisor of the time, and there is one in each pointListingInterval on average.
@@ -32,8 +32,8 @@ const (
 	// Nodes get further pieces to read for pieceCheckDuration, and all reads and listings end after pieceCheckTimeout.
 	pieceCheckDuration = 3 * time.Second
 	pieceCheckTimeout  = 8 * time.Second
-	// safetyCheckTimeout replaces both for a safety snapshot.
-	safetyCheckTimeout = 2 * time.Second
+	// maxAwaitedTableBytes is the size of the shard tables of about 8,000 pieces.
+	maxAwaitedTableBytes = 512 << 10
 	// The coordinator also reads the batch of a node that is pieceCheckNodeTimeout later than the scrub's rate explains.
 	pieceCheckNodeTimeout    = 2 * time.Second
 	pieceCheckBatchBytes     = 16 << 20
@@ -63,63 +63,108 @@ func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.
 	}
 }
 
+// checkScope limits a check. duration and timeout limit its reads.
+type checkScope struct {
+	duration, timeout time.Duration
+	// maxNodeCount, unless 0, limits the nodes that read.
+	maxNodeCount int
+	// isAddedOnly selects the pieces that the cut has added to its chains.
+	isAddedOnly bool
+	// isShardSkipped, unless nil, selects chains whose pieces are not read. It gets repository.ParentShard for those of an ancestor.
+	isShardSkipped func(base.ShardID) bool
+	// intactKeys has pieces that are not read again, and the check adds those that it finds intact. It is nil
+	// for the last check of a cut, which leaves the rest to the scrub.
+	intactKeys map[pieceKey]bool
+}
+
+var fullCheckScope = checkScope{duration: pieceCheckDuration, timeout: pieceCheckTimeout}
+
+// checkResult is the outcome of inspectCut. err can prove the damage of a shard table.
+type checkResult struct {
+	damage cutDamage
+	err    error
+	// isFinished is false if the check has run out of time, or has met an error that proves nothing.
+	isFinished bool
+	// failingPaths lists the objects whose reads still failed at pieceCheckTimeout.
+	failingPaths []string
+}
+
+func (r *checkResult) hasDamage() bool { return r.damage.paths != nil || repository.IsDamage(r.err) }
+
+// inspectCut lists the packs of manifest, and has the nodes read its pieces. It changes nothing.
+func (c *coordinator) inspectCut(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) checkResult {
+	var listed checkResult
+	var listing sync.WaitGroup
+	startTime := time.Now()
+	listing.Go(func() {
+		listed.damage, listed.isFinished, listed.err = findMissingPacksInTime(ctx, store, manifest, scope, scope.timeout)
+	})
+	result := c.findCorruptPacksInTime(ctx, store, manifest, scope)
+	listing.Wait()
+	if listed.hasDamage() {
+		result = listed
+	}
+	result.isFinished = result.isFinished && listed.isFinished && listed.err == nil
+	if time.Since(startTime) >= pieceCheckTimeout { // Otherwise each failed read of this check has had its verdict.
+		result.failingPaths = store.ListFailingObjects(startTime)
+	}
+	return result
+}
+
 // checkCutObjects returns an error for which repository.IsDamage is true if manifest needs a lost or corrupt
 // object. It asks for a scrub of that object, and passes the shards with damaged packs to onDamage, unless that is nil.
 // A new cut waits for the scrub of an object whose reads still fail at the end of the check.
 func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
-	scope := checkScope{duration: pieceCheckDuration, timeout: pieceCheckTimeout}
-	if manifest.Kind == repository.KindSafety && onDamage != nil {
-		// Clients are refused meanwhile, and the restore has the whole snapshot read before the replaced data is erased.
-		scope.duration, scope.timeout = safetyCheckTimeout, safetyCheckTimeout
-		_, scope.afterNumber, _ = repository.ParseID(c.getHeader().Head.Cut.ID) // It is 0 without a cut.
-	}
-	return c.checkObjectsInScope(ctx, store, manifest, scope, onDamage)
-}
-
-// checkScope limits a check to the packs of the uploads after afterNumber. duration and timeout limit its reads.
-type checkScope struct {
-	afterNumber       uint64
-	duration, timeout time.Duration
-}
-
-func (s checkScope) hasPack(pack repository.Pack) bool {
-	_, number, err := repository.ParseID(pack.SnapshotID)
-	return err != nil || number > s.afterNumber
-}
-
-func (c *coordinator) checkObjectsInScope(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope, onDamage func(map[base.ShardID]bool)) error {
-	var missing cutDamage
-	var listErr error
-	var listing sync.WaitGroup
-	startTime := time.Now()
-	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, scope, scope.timeout) })
-	damage, err := c.findCorruptPacksInTime(ctx, store, manifest, scope)
-	listing.Wait()
-	if repository.IsDamage(listErr) || missing.paths != nil {
-		damage, err = missing, listErr
-	}
-	var failingPaths []string
-	if time.Since(startTime) >= pieceCheckTimeout { // Otherwise each failed read of this check has had its verdict.
-		failingPaths = store.ListFailingObjects(startTime)
-	}
-	if err := c.handleCutDamage(ctx, store, damage, err, onDamage); err != nil || len(failingPaths) == 0 {
+	result := c.inspectCut(ctx, store, manifest, fullCheckScope)
+	if err := c.handleCutDamage(ctx, store, result.damage, result.err, onDamage); err != nil || len(result.failingPaths) == 0 {
 		return err
 	}
-	if err := c.addSuspectedPaths(ctx, failingPaths); err != nil {
+	if err := c.addSuspectedPaths(ctx, result.failingPaths); err != nil {
 		return err
 	}
 	if onDamage == nil {
-		return fmt.Errorf("reads of %s fail; repeat the command when the scrub has judged that object", failingPaths[0])
+		return fmt.Errorf("reads of %s fail; repeat the command when the scrub has judged that object", result.failingPaths[0])
 	}
 	return c.waitForClearedChains(ctx)
 }
 
+// hasLargeTables reports whether manifest has so many pieces that no cut waits for a check of all of them.
+func hasLargeTables(manifest repository.Manifest) bool {
+	var byteCount int64
+	for _, table := range listNeededTables(manifest) {
+		byteCount += table.Size
+	}
+	return byteCount > maxAwaitedTableBytes
+}
+
+// listNeededTables returns the shard tables of manifest and of its ancestors.
+func listNeededTables(manifest repository.Manifest) (tables []repository.TableReference) {
+	for cut := &manifest; cut != nil; cut = cut.Parent {
+		tables = append(tables, cut.Tables...)
+	}
+	return tables
+}
+
 // checkPointObjects is checkCutObjects for a recovery point. It reads no pack, and does nothing until a check is due.
+// A point with large tables does not wait for the result.
 func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest) error {
 	startTime := c.getMonotonicTime()
 	if c.isPresenceCheckSlow.Load() || int64(startTime) < c.pointCheckTime.Load() {
 		return nil
 	}
+	if !hasLargeTables(manifest) {
+		return c.checkPacksOfPoint(ctx, store, manifest, c.resetChains)
+	}
+	c.pointCheckTime.Store(int64(startTime + scrubCheckInterval))
+	go func() {
+		c.logFailure("a recovery point needs a lost object", c.checkPacksOfPoint(c.ctx, store, manifest, nil))
+	}()
+	return nil
+}
+
+// checkPacksOfPoint is the check of checkPointObjects. It sets the time of the next one.
+func (c *coordinator) checkPacksOfPoint(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
+	startTime := c.getMonotonicTime()
 	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, checkScope{}, maxPresenceCheckDuration)
 	listingInterval := pointListingInterval
 	if driver.IsS3(c.getHeader().Repository) {
@@ -133,7 +178,7 @@ func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.R
 		delay = 0
 	}
 	c.pointCheckTime.Store(int64(startTime + delay))
-	return c.handleCutDamage(ctx, store, missing, err, c.resetChains)
+	return c.handleCutDamage(ctx, store, missing, err, onDamage)
 }
 
 // handleCutDamage acts on the result of a check, as checkCutObjects describes.
@@ -174,13 +219,15 @@ func findMissingPacksInTime(ctx context.Context, store *repository.Repository, m
 // findMissingPacks uses listings alone.
 func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) (damage cutDamage, err error) {
 	shardsByPack, isListed := map[repository.Pack][]base.ShardID{}, map[string]bool{}
-	err = store.VisitNeededChains(ctx, manifest, func(shard repository.Shard) error {
+	visitChains := store.VisitNeededChains
+	if scope.isAddedOnly {
+		visitChains = store.VisitAddedPieces
+	}
+	err = visitChains(ctx, manifest, func(shard repository.Shard) error {
 		for _, piece := range shard.Pieces {
-			if scope.hasPack(piece.Pack) {
-				shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
-			}
+			shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
 		}
-		return nil
+		return ctx.Err()
 	})
 	if err != nil {
 		return damage, err
@@ -196,13 +243,22 @@ func findMissingPacks(ctx context.Context, store *repository.Repository, manifes
 // findCorruptPacksInTime has the nodes read the pieces of manifest. It starts with the shard at which the previous
 // check ran out of time, and skips a piece that one node cannot read in time. After a timeout it skips
 // all that take long at the scrub's rate, so that a slow repository still has its small pieces checked.
-func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) (damage cutDamage, err error) {
+func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) (result checkResult) {
 	header, startTime := c.getHeader(), time.Now()
 	checkContext, cancel := context.WithTimeout(ctx, scope.timeout)
 	defer cancel()
 	checker := c.newPieceChecker(&header, true)
 	maxPieceBytes := checker.batch.BytesPerSecond * int64(pieceCheckDuration/time.Second)
-	if c.hasPieceCheckTimedOut.Swap(false) {
+	if scope.maxNodeCount > 0 {
+		checker.limitNodeCount(scope.maxNodeCount)
+	}
+	var intactKeys []pieceKey
+	checker.onChecked = func(piece *repository.Piece, damage string) {
+		if damage == "" && scope.intactKeys != nil {
+			intactKeys = append(intactKeys, computePieceKey(piece))
+		}
+	}
+	if c.hasPieceCheckTimedOut.Load() {
 		maxPieceBytes = header.Settings.ScrubBytesPerSecond * int64(pieceCheckDuration/time.Second)
 	}
 	type owner struct {
@@ -216,11 +272,14 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 		if isAncestor {
 			ownerID = repository.ParentShard
 		}
+		if scope.isShardSkipped != nil && scope.isShardSkipped(ownerID) {
+			return nil
+		}
 		for _, piece := range shard.Pieces {
-			if !scope.hasPack(piece.Pack) {
+			if scope.intactKeys[computePieceKey(&piece)] {
 				continue
 			}
-			if time.Since(startTime) > scope.duration {
+			if time.Since(startTime) > scope.duration || ctx.Err() != nil {
 				c.checkedShardCount.Store(int64(shard.ID))
 				return errPieceCheckEnded
 			}
@@ -236,26 +295,41 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 		}
 		return nil
 	}
+	var err error
+	if scope.isAddedOnly {
+		err = store.VisitAddedPieces(checkContext, manifest, addShard)
+	}
 	first := base.ShardID(cmp.Or(c.checkedShardCount.Load(), rand.Int64())%int64(manifest.ShardCount) + 1)
-	for cut := &manifest; cut != nil && err == nil; cut, isAncestor = cut.Parent, true {
+	for cut := &manifest; cut != nil && err == nil && !scope.isAddedOnly; cut, isAncestor = cut.Parent, true {
 		err = store.VisitShardRange(checkContext, *cut, first, base.ShardID(manifest.ShardCount), addShard)
 		if err == nil && first > 1 {
 			err = store.VisitShardRange(checkContext, *cut, 1, first-1, addShard)
 		}
 	}
-	if errors.Is(err, errPieceCheckEnded) {
-		isPartial, err = true, nil
+	hasEndedEarly := errors.Is(err, errPieceCheckEnded)
+	if hasEndedEarly {
+		err = nil
 	}
 	err = cmp.Or(err, checker.waitForBatches(checkContext))
-	if err != nil && !repository.IsDamage(err) && time.Since(startTime) >= scope.timeout {
-		isPartial, err = true, ctx.Err()
-		c.hasPieceCheckTimedOut.Store(scope.timeout == pieceCheckTimeout)
+	result.isFinished = err == nil && !hasEndedEarly
+	hasTimedOut := err != nil && !repository.IsDamage(err) && time.Since(startTime) >= scope.timeout
+	if hasTimedOut {
+		err = ctx.Err()
 	}
-	if isPartial {
-		c.config.Logger.Info("the check of a new snapshot left some of its pieces to the scrub", "snapshot", manifest.ID, "checked_bytes", checker.checkedBytes)
+	if isLastCheck := scope.intactKeys == nil; isLastCheck {
+		c.hasPieceCheckTimedOut.Store(hasTimedOut && scope.timeout == pieceCheckTimeout)
+		if isPartial || hasEndedEarly || hasTimedOut {
+			c.config.Logger.Info("the check of a new snapshot left some of its pieces to the scrub", "snapshot", manifest.ID, "checked_bytes", checker.checkedBytes)
+		}
+	} else if isPartial && c.hasPieceCheckTimedOut.Load() {
+		result.isFinished = false // Only the last check lifts the lower limit.
+	}
+	for _, key := range intactKeys {
+		scope.intactKeys[key] = true
 	}
 	for key, reason := range checker.damages {
-		damage.addPack(owners[key].pack, reason, owners[key].shard)
+		result.damage.addPack(owners[key].pack, reason, owners[key].shard)
 	}
-	return damage, err
+	result.err = err
+	return result
 }

@@ -24,11 +24,11 @@ import (
 )
 
 const (
-	// Members start their exports at random times within staggerPerNode times the node count, at
-	// most maxStagger, so that neither the replicas of a shard nor the coordinator and the
-	// repository see a burst (journal/barrier-scale.md).
-	staggerPerNode = 40 * time.Millisecond
-	maxStagger     = time.Second
+	// A member with minStaggeredBytes of full copies starts at a random time within staggerPerNode times the node count,
+	// at most maxStagger, so that neither the replicas of a shard nor the repository see a burst (journal/fast-commit.md).
+	minStaggeredBytes = 8 << 20
+	staggerPerNode    = 40 * time.Millisecond
+	maxStagger        = time.Second
 	// maxUncoordinatedDelay spreads the pins of the nobarrier build.
 	maxUncoordinatedDelay = 300 * time.Millisecond
 	// diskFullGracePeriod lets a short export finish on a disk that was nearly full when it began.
@@ -71,7 +71,7 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 	for _, group := range barrier.ListGroups(action.Generation, action.Leaderships) {
 		termEnds[group] = m.config.Host.ListTermEnds(group) // The replica can move away during the upload.
 	}
-	stagger := min(staggerPerNode*time.Duration(len(m.config.Member.GetTopology().Nodes)), maxStagger)
+	stagger := computeStagger(m.estimateFullCopyBytes(action, pin), len(m.config.Member.GetTopology().Nodes))
 	if m.config.Store.AreFenced(barrier.ListGroups(action.Generation, action.Leaderships)) {
 		stagger, plan.IsUnpaced = 0, true // Clients are refused until this export has ended.
 	}
@@ -121,6 +121,23 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 func needsState(pin *storage.Pin, generation base.Generation, leadership barrier.Leadership) bool {
 	startIndex, err := pin.GetChangeLogStart(base.NewGroupID(generation, leadership.Shard))
 	return leadership.AfterIndex == 0 || err != nil || leadership.AfterIndex < startIndex
+}
+
+// computeStagger returns the longest delay of an export that includes fullCopyBytes of full copies.
+func computeStagger(fullCopyBytes int64, nodeCount int) time.Duration {
+	if fullCopyBytes < minStaggeredBytes {
+		return 0
+	}
+	return min(staggerPerNode*time.Duration(nodeCount), maxStagger)
+}
+
+func (m *member) estimateFullCopyBytes(action barrier.Export, pin *storage.Pin) (byteCount int64) {
+	for _, leadership := range action.Leaderships {
+		if needsState(pin, action.Generation, leadership) {
+			byteCount += m.config.Engine.EstimateGroupBytes(base.NewGroupID(action.Generation, leadership.Shard))
+		}
+	}
+	return byteCount
 }
 
 // selectRanges returns the shards that fit in maxBytes, unless that is 0, and defers the others.

@@ -34,3 +34,11 @@ func TestUploadEndsBeforeTheDiskIsFull(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyLargeFullCopiesAreStaggered(t *testing.T) {
+	for fullCopyBytes, expected := range map[int64]time.Duration{0: 0, minStaggeredBytes - 1: 0, minStaggeredBytes: maxStagger} {
+		if stagger := computeStagger(fullCopyBytes, 400); stagger != expected {
+			t.Errorf("stagger for %d bytes of full copies = %v, expected %v", fullCopyBytes, stagger, expected)
+		}
+	}
+}

@@ -44,6 +44,12 @@ func (c *coordinator) waitForSnapshotList(ctx context.Context, location string) 
 	return stored, nil
 }
 
+// waitForCheckedList is waitForSnapshotList for a deletion, which may rely on the newest snapshot being intact.
+func (c *coordinator) waitForCheckedList(ctx context.Context, location string) (catalog.Catalog, error) {
+	c.waitForPendingChecks(ctx)
+	return c.waitForSnapshotList(ctx, location)
+}
+
 // resolveID returns the id that "latest" stands for, and refuses an id that is not a snapshot of stored.
 func resolveID(stored *catalog.Catalog, id string) (string, error) {
 	snapshot, isFound := stored.FindSnapshot(id)
@@ -69,7 +75,7 @@ func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest
 	if len(request.IDs) == 0 {
 		return DeleteResponse{}, admin.Errorf(admin.ErrInvalid, "ids is required")
 	}
-	stored, err := c.waitForSnapshotList(ctx, request.Repository)
+	stored, err := c.waitForCheckedList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err
 	}
@@ -98,7 +104,7 @@ func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest
 }
 
 func (c *coordinator) prune(ctx context.Context, request PruneRequest) (DeleteResponse, error) {
-	stored, err := c.waitForSnapshotList(ctx, request.Repository)
+	stored, err := c.waitForCheckedList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err
 	}

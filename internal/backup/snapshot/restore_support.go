@@ -30,6 +30,7 @@ func (s *Service) CreatePoint(ctx context.Context, requestID string, maxAttempts
 }
 
 // ReserveBarrier returns once a snapshot could start at once, and keeps it so for a few seconds. It does not wait for a long export.
+// It first does the part of a safety snapshot's check that needs no fence.
 func (s *Service) ReserveBarrier(ctx context.Context) error {
 	delay, err := runOnCoordinator(ctx, s, func(c *coordinator) (delay time.Duration, err error) {
 		if err := c.system.WaitForObservation(ctx); err != nil { // Requests wait for it.
@@ -38,6 +39,7 @@ func (s *Service) ReserveBarrier(ctx context.Context) error {
 		if err := c.waitForEndOfRecovery(ctx); err != nil {
 			return 0, err
 		}
+		c.checkTablesBeforeFence(ctx)
 		c.handle(func(now catalog.Clock) []catalog.Action { c.manager.ReserveBarrier(now); return nil })
 		waitContext, cancel := context.WithTimeout(ctx, catalog.ReservationDuration/2)
 		defer cancel()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -181,6 +182,19 @@ func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pi
 		}
 	}
 	return checker
+}
+
+// limitNodeCount keeps the coordinator and a random sample of the other nodes. Call it before addPiece.
+func (p *pieceChecker) limitNodeCount(maxNodeCount int) {
+	nodes := make([]base.NodeID, len(p.idleNodes))
+	for index := range nodes {
+		nodes[index] = <-p.idleNodes
+	}
+	others := nodes[1:]
+	rand.Shuffle(len(others), func(first, second int) { others[first], others[second] = others[second], others[first] })
+	for _, node := range nodes[:min(len(nodes), maxNodeCount)] {
+		p.idleNodes <- node
+	}
 }
 
 // addPiece may block until a node is idle.

@@ -54,12 +54,13 @@ type Shard struct {
 
 // Snapshot is the output of `stillpoint snapshot create --json`.
 type Snapshot struct {
-	ID            string    `json:"id"`
-	State         string    `json:"state"`
-	CutTime       time.Time `json:"cut_time"`
-	MaxHoldMillis float64   `json:"max_hold_ms"`
-	UploadedBytes int64     `json:"uploaded_bytes"`
-	Attempts      []Attempt `json:"attempts"`
+	ID             string    `json:"id"`
+	State          string    `json:"state"`
+	CutTime        time.Time `json:"cut_time"`
+	MaxHoldMillis  float64   `json:"max_hold_ms"`
+	UploadedBytes  int64     `json:"uploaded_bytes"`
+	IsCheckPending bool      `json:"is_check_pending"`
+	Attempts       []Attempt `json:"attempts"`
 }
 
 // Attempt is one attempt in Snapshot.

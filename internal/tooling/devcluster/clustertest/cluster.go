@@ -196,12 +196,12 @@ func (c *Cluster) MustListShards() []devcluster.Shard {
 	return shards
 }
 
-// MustCreateSnapshot takes a COMPLETE snapshot.
+// MustCreateSnapshot takes a COMPLETE snapshot, and calls WaitForCheck.
 func (c *Cluster) MustCreateSnapshot(arguments ...string) devcluster.Snapshot {
 	c.t.Helper()
 	snapshot, err := c.CreateSnapshot(NewContext(c.t), arguments...)
 	c.Must(err)
-	return snapshot
+	return c.WaitForCheck(snapshot)
 }
 
 // MustVerifySnapshot verifies a snapshot in the cluster's repository.

@@ -185,6 +185,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Checking the promises in combination](promise-check-combinations.md)
 - [The promise check of the 0.2 release](promise-check-of-0.2.md)
 - [Test reliability](test-reliability.md)
+- [The time of CI](ci-time.md)
 - [Simulating whole nodes](whole-node-simulation.md)
 
 ## Releases and their figures

@@ -22,17 +22,17 @@ import (
 func TestAlwaysSlowNodeCannotPreventSnapshots(t *testing.T) {
 	t.Parallel()
 	slowNetwork := fault.Plan{Links: []fault.Link{{Direction: fault.Outbound, Delay: 60 * time.Millisecond}}}
-	delayPin := func(duration time.Duration) fault.Plan {
+	delayCut := func(duration time.Duration) fault.Plan {
 		return fault.Plan{Points: []fault.Point{{Name: snapshot.PointMemberCut, Action: fault.ActionSleep, Duration: duration}}}
 	}
 	for name, test := range map[string]struct {
 		role string
 		plan fault.Plan
-		// mayAvoidAborts is set if the delay fits in the hold timeout that slow probes extend.
+		// mayAvoidAborts is set if followers can stand in for the node, or the delay fits in the hold timeout that slow probes extend.
 		mayAvoidAborts bool
 	}{
-		"network of a relay": {"relay", slowNetwork, false}, "network of the coordinator": {"coordinator", slowNetwork, false},
-		"pin of a leaf": {"leaf", delayPin(60 * time.Millisecond), true}, "pin of a leaf beyond any hold": {"leaf", delayPin(barrier.MaxHoldTimeout), false},
+		"network of a relay": {"relay", slowNetwork, true}, "network of the coordinator": {"coordinator", slowNetwork, false},
+		"cut of a leaf": {"leaf", delayCut(60 * time.Millisecond), true}, "cut of a leaf beyond any hold": {"leaf", delayCut(barrier.MaxHoldTimeout), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -22,32 +22,33 @@ type SuspendChanges struct{ Timeout time.Duration }
 // ResumeChanges undoes SuspendChanges.
 type ResumeChanges struct{}
 
-// ListLeaderships asks for the shards of Generation that this node leads, whether or not it has
-// applied an entry of its term. The answer is Node.OnLeadershipsListed.
+// ListLeaderships asks for the shards of Generation that this node serves and is not handing over.
+// The answer is Node.OnLeadershipsListed.
 type ListLeaderships struct {
 	Attempt    AttemptID
 	Generation base.Generation
 }
 
-// CloseGate closes the apply gate, which must open by itself after Timeout and when this node wins
-// an election. The answer is Node.OnGateClosed.
-type CloseGate struct {
-	Attempt     AttemptID
-	Generation  base.Generation
-	Leaderships []Leadership
-	Timeout     time.Duration
+// CloseAndPin closes the apply gate, and then pins the shards of Generation that this node serves: those in which it
+// leads and has applied an entry of its term. The gate must open by itself when this node wins an election, and
+// when a timer of Timeout and then one of GracePeriod have fired. The answer is Node.OnPinned.
+type CloseAndPin struct {
+	Attempt              AttemptID
+	Generation           base.Generation
+	Timeout, GracePeriod time.Duration
+	// EarliestTime is a monotonic time of this node at which the cut had not happened yet.
+	EarliestTime time.Duration
 }
 
-// OpenGate opens the apply gate if it is closed.
-type OpenGate struct{}
+// SetTag makes each later Raft batch carry Tag, and sends one to each peer. With nil, the batches carry none.
+// The answer, unless Tag is nil, is Node.OnTagged.
+type SetTag struct{ Tag *Tag }
 
-// Pin freezes a view of the applied state of the shards for Export, and another, the state pin, for ComputeSum,
-// as far as Attempt.Checksum calls for them. The answer is Node.OnPinned.
-type Pin struct {
-	Attempt     AttemptID
-	Generation  base.Generation
-	Leaderships []Leadership
-}
+// CheckHold asks whether the gate has stayed closed since CloseAndPin. The answer is Node.OnHoldChecked.
+type CheckHold struct{ Attempt AttemptID }
+
+// OpenGate opens the apply gate if it is closed. With IsCharged, the answer is Node.OnGateOpened.
+type OpenGate struct{ IsCharged bool }
 
 // Validate confirms with a quorum of each shard that this node still leads it in the given term.
 // The answer is Node.OnValidated.
@@ -55,6 +56,8 @@ type Validate struct {
 	Attempt     AttemptID
 	Generation  base.Generation
 	Leaderships []Leadership
+	// ChecksReads also asks whether each read that began before the pin and ended after it has shown the pinned state.
+	ChecksReads bool
 }
 
 // Export uploads the shards from the pin. The answers are any number of Node.OnExportProgress
@@ -74,9 +77,10 @@ func (Send) isAction()            {}
 func (SuspendChanges) isAction()  {}
 func (ResumeChanges) isAction()   {}
 func (ListLeaderships) isAction() {}
-func (CloseGate) isAction()       {}
+func (CloseAndPin) isAction()     {}
+func (SetTag) isAction()          {}
+func (CheckHold) isAction()       {}
 func (OpenGate) isAction()        {}
-func (Pin) isAction()             {}
 func (Validate) isAction()        {}
 func (Export) isAction()          {}
 func (Unpin) isAction()           {}

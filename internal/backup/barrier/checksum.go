@@ -33,7 +33,7 @@ func SelectChecksumMode(version base.ClusterVersion) ChecksumMode {
 // Node.OnSumComputed or Node.OnChecksumFailed.
 type ComputeSum struct {
 	Attempt AttemptID
-	// Leaders holds the member that has pinned shard i+1 at index i.
+	// Leaders holds the member whose pin of shard i+1 counts at index i. The sum must omit the other pinned shards.
 	Leaders []base.NodeID
 }
 
@@ -44,9 +44,9 @@ func (ComputeSum) isAction() {}
 func (UnpinState) isAction() {}
 
 // NewSibling returns a second Node for the server of n. Its attempts are independent of those of n, except
-// that MinHoldInterval applies to both together. The two must not be used concurrently.
+// that both have one budget of holds. The two must not be used concurrently.
 func (n *Node) NewSibling() *Node {
-	return &Node{id: n.id, incarnation: n.incarnation, nextHoldTime: n.nextHoldTime}
+	return &Node{id: n.id, incarnation: n.incarnation, budget: n.budget}
 }
 
 // OnSumComputed answers ComputeSum.
@@ -61,7 +61,7 @@ func (n *Node) OnSumComputed(_ time.Duration, attempt AttemptID, sum record.Chec
 // OnChecksumFailed reports that the state pin is unreadable, or that failure.Node answers no query.
 func (n *Node) OnChecksumFailed(_ time.Duration, attempt AttemptID, failure Failure) []Action {
 	if attempt == n.attempt && n.hasStatePin {
-		n.refuse(failure)
+		n.refuse(Message{Failure: failure})
 	}
 	return n.takeActions()
 }
@@ -87,7 +87,7 @@ func (c *Coordinator) dependsOn(member *memberState) bool {
 // listLeaders returns Message.Leaders.
 func (c *Coordinator) listLeaders() (leaders []base.NodeID) {
 	if c.isTotalPending() {
-		for _, current := range c.claims {
+		for _, current := range c.pins {
 			leaders = append(leaders, current.member.node)
 		}
 	}
@@ -104,37 +104,5 @@ func (c *Coordinator) addSum(member *memberState, sum *record.Checksum) {
 	c.sumCount++
 	if c.sumCount == len(c.members) {
 		c.status.Checksum = new(c.partialTotal)
-	}
-}
-
-// appendChecksumFields appends nothing for ChecksumNone, so that earlier releases can decode the message.
-func (m *Message) appendChecksumFields(buffer []byte) []byte {
-	if m.Attempt.Checksum == ChecksumNone {
-		return buffer
-	}
-	buffer = appendIntegers(buffer, uint64(m.Attempt.Checksum), encodeFlag(m.Sum != nil))
-	if m.Sum != nil {
-		buffer = appendIntegers(buffer, uint64(*m.Sum))
-	}
-	buffer = appendIntegers(buffer, uint64(len(m.Leaders)))
-	for _, leader := range m.Leaders {
-		buffer = appendIntegers(buffer, uint64(leader))
-	}
-	return buffer
-}
-
-func (m *Message) readChecksumFields(decoder *base.Decoder) {
-	if decoder.Len() == 0 {
-		return
-	}
-	m.Attempt.Checksum = ChecksumMode(decoder.ReadUint8())
-	if m.Attempt.Checksum == ChecksumNone || m.Attempt.Checksum > ChecksumOnly {
-		decoder.FailUnknown("checksum mode", uint64(m.Attempt.Checksum))
-	}
-	if decoder.ReadUvarint() != 0 {
-		m.Sum = new(record.Checksum(decoder.ReadUvarint()))
-	}
-	for count := readLength(decoder); count > 0 && decoder.Err() == nil; count-- {
-		m.Leaders = append(m.Leaders, base.NodeID(decoder.ReadUvarint()))
 	}
 }

@@ -16,7 +16,7 @@ type Plan struct {
 	Attempt    AttemptID
 	Generation base.Generation
 	ShardCount int
-	// Candidates are the nodes that may lead shards. Those at the front are preferred as relays.
+	// Candidates are the nodes that may have replicas. Those at the front are preferred as relays.
 	Candidates []base.NodeID
 	// KnownLeaders holds the last known leader of shard i+1 at index i. It only serves to name the
 	// node at fault, and may be nil.
@@ -31,12 +31,23 @@ type Plan struct {
 }
 
 // PhaseTiming describes a phase that has started. The coordinator sees CUT and VALIDATE as one
-// round trip, and attributes the longest hold, less the duration of ACQUIRE, to CUT.
+// round trip, and attributes the median hold, less the duration of ACQUIRE, to CUT.
 type PhaseTiming struct {
 	Phase     Phase
 	StartTime time.Duration
+	// Median and P90 are the times of the answers that the phase has waited for. Those of CUT are the members' holds.
+	Median, P90 time.Duration
 	// Slowest lists the last members to answer, slowest first.
 	Slowest []Measurement
+}
+
+// summarize takes measurements in ascending order.
+func (t *PhaseTiming) summarize(measurements []Measurement) {
+	if count := len(measurements); count > 0 {
+		t.Median, t.P90 = measurements[count/2].Duration, measurements[count*9/10].Duration
+		t.Slowest = slices.Clone(measurements[max(count-maxSlowestCount, 0):])
+		slices.Reverse(t.Slowest)
+	}
 }
 
 // Status is the state of an attempt. Times are those passed to the Coordinator.
@@ -44,10 +55,11 @@ type Status struct {
 	// Phases ends with the current phase. PhaseCommit means that the pieces cover every shard.
 	Phases []PhaseTiming
 	// Failure is nil unless the attempt has been aborted.
-	Failure     *Failure
-	MemberCount int
-	LongestHold Measurement
-	PieceCount  int
+	Failure *Failure
+	// MemberCount counts the nodes that lead shards, and LateLeaderCount those for which followers have stood in.
+	MemberCount, LateLeaderCount int
+	LongestHold                  Measurement
+	PieceCount                   int
 	// Checksum is the total of the transaction checksum. It is nil until all members have reported their sums.
 	Checksum *record.Checksum
 	// Progress is the sum over the members.
@@ -62,52 +74,46 @@ type memberState struct {
 	node base.NodeID
 	// reportRound is the round of the newest report, or 0.
 	reportRound uint32
+	// incarnation is that of the report, and then that of the pins.
 	incarnation uint64
-	// relay is the root of the branch through which the first report came. It may be node.
-	relay base.NodeID
-	// leaderships holds the reported shards until the probe, and then the assigned ones.
-	leaderships  []Leadership
-	pieces       []Piece
-	progress     Progress
-	responseTime time.Duration
-	isFinished   bool
-	hasSum       bool
+	clockOffset ClockOffset
+	// legacyRelay is 0 for a node that the coordinator addresses directly.
+	legacyRelay base.NodeID
+	// reported has the shards of the newest report in PREPARE, and pinned those of the pins that count.
+	reported, pinned []Leadership
+	hasValidated     bool
+
+	pieces                               []Piece
+	progress                             Progress
+	responseTime                         time.Duration
+	hasStartedExport, isFinished, hasSum bool
+}
+
+// claim is a node's report that it leads a shard.
+type claim struct {
+	member *memberState
+	term   uint64
 }
 
 // Coordinator drives one attempt from PREPARE to the coverage check.
 type Coordinator struct {
-	// prepareDelay is the longest wait for a node that did not answer in PREPARE. It affects only PhaseTiming.Slowest.
-	prepareDelay Measurement
-
 	plan   Plan
 	status Status
-	// members holds all candidates until the probe, and then only those that lead shards.
+	// members holds all candidates until EXPORT, and then only those that export.
 	members       []*memberState
 	membersByNode map[base.NodeID]*memberState
-	tree          []branch
-	round         uint32
-	deadline      time.Duration
-	confirmations collection
-	sends         []Send
+	// Each request is sent on all branches and detours.
+	branches, detours []branch
+	// legacyRelays has the relay of the silent candidates in round i+1 at index i.
+	legacyRelays []base.NodeID
+	round        uint32
+	deadline     time.Duration
+	sends        []Send
 
-	// claims holds the report with the highest term for shard i+1 at index i.
-	claims            []claim
-	claimedShardCount int
-	probeCount        int
-	// relays[i] holds the root of each candidate's branch in round i+1 of PREPARE.
-	relays []map[base.NodeID]base.NodeID
-	// These count the other nodes, members or not, by how fast they answered the first PREPARE.
-	timelyReportCount, lateReportCount int
-	// probeFailure is a relay's explanation of why the current probe will time out.
-	probeFailure *Failure
-	clockOffsets clockOffsets
-	// slowestRoundTrip is that of the discovery and the probes.
-	slowestRoundTrip time.Duration
-	// slowBranches holds the indexes in tree of the branches that were blamed for a slow probe.
-	slowBranches map[int]bool
-	// holdTimeout is plan.HoldTimeout, extended if the probes were slow.
-	holdTimeout   time.Duration
-	finishedCount int
+	prepareState
+	cutState
+	// finishTimes has an element for each member that has finished its export.
+	finishTimes []Measurement
 	// partialTotal is the total of the sumCount members that have reported their sums.
 	partialTotal record.Checksum
 	sumCount     int
@@ -115,14 +121,12 @@ type Coordinator struct {
 
 // NewCoordinator starts an attempt and returns its first messages.
 func NewCoordinator(now time.Duration, plan Plan) (*Coordinator, []Send) {
-	c := &Coordinator{plan: plan, membersByNode: map[base.NodeID]*memberState{}, claims: make([]claim, plan.ShardCount),
-		clockOffsets: clockOffsets{}, slowBranches: map[int]bool{}}
+	c := &Coordinator{plan: plan, membersByNode: map[base.NodeID]*memberState{}}
 	for _, node := range plan.Candidates {
 		c.membersByNode[node] = &memberState{node: node}
 		c.members = append(c.members, c.membersByNode[node])
 	}
-	c.startPhase(now, PhasePrepare)
-	c.sendPrepare(now)
+	c.startPrepare(now)
 	return c, c.takeSends()
 }
 
@@ -149,43 +153,51 @@ func (c *Coordinator) Tick(now time.Duration) []Send {
 	}
 	switch c.status.GetPhase() {
 	case PhasePrepare:
-		c.handlePrepareTimeout(now)
+		c.startRound(now)
 	case PhaseAcquire:
-		c.abortForStraggler(now, "ACQUIRE", c.holdTimeout)
+		c.abortAcquire(now)
 	case PhaseCut:
-		c.abortForStraggler(now, "CUT or VALIDATE", validateTimeout)
+		c.pollValidation(now)
 	default:
 		c.pollExport(now)
 	}
 	return c.takeSends()
 }
 
-// Receive handles a response. Those of other attempts and of earlier phases change nothing.
+// Receive handles a response or a batch of them. Those of other attempts and of earlier phases change nothing.
 func (c *Coordinator) Receive(now time.Duration, message Message) []Send {
-	if message.Attempt != c.plan.Attempt || c.IsDone() {
-		return nil
+	responses := message.Responses
+	if message.Attempt.IsLegacy {
+		responses = c.translateLegacyResponse(message)
+	} else if message.Kind != KindBatch {
+		responses = []Message{message}
 	}
-	c.timeFirstReport(now, &message)
-	member := c.membersByNode[message.Origin]
-	if member == nil {
-		return nil
-	}
-	switch message.Kind {
-	case KindReport:
-		c.receiveReport(now, member, &message)
-	case KindProgress:
-		c.receiveProgress(now, member, &message)
-	case KindRefusal:
-		c.receiveRefusal(now, member, &message)
-	default:
-		if message.Kind == KindReady {
-			c.clockOffsets.observe(now, &message)
-		}
-		if c.confirmations.add(now, &message) {
-			c.finishCollection(now)
+	for index := range responses {
+		if member := c.membersByNode[responses[index].Origin]; member != nil && responses[index].Attempt == c.plan.Attempt && !c.IsDone() {
+			c.receiveResponse(now, member, &responses[index])
 		}
 	}
 	return c.takeSends()
+}
+
+func (c *Coordinator) receiveResponse(now time.Duration, member *memberState, response *Message) {
+	switch phase, kind := c.status.GetPhase(), response.Kind; {
+	case phase == PhasePrepare && (kind == KindReport || kind == KindReady):
+		c.receiveReadiness(now, member, response)
+	case phase == PhaseAcquire && kind == KindHeld:
+		c.receiveConfirmation(now, response)
+	case phase == PhaseCut && kind == KindValidated:
+		c.receivePins(now, member, response)
+	case phase == PhaseCut && kind == KindReport:
+		c.checkSuccessor(member, response)
+	case kind == KindProgress:
+		c.receiveProgress(now, member, response)
+	case kind != KindRefusal || !c.dependsOn(member):
+	case response.IsTimeout:
+		c.abortForHoldTimer(now, response.Failure)
+	default:
+		c.abort(response.Failure)
+	}
 }
 
 // Abort fails the attempt, unless it is done.
@@ -196,102 +208,20 @@ func (c *Coordinator) Abort(failure Failure) []Send {
 	return c.takeSends()
 }
 
-func (c *Coordinator) finishCollection(now time.Duration) {
-	c.recordSlowest(c.confirmations.latencies)
-	switch c.confirmations.kind {
-	case KindReady:
-		c.recordPrepareDelay()
-		c.finishProbe(now)
-	case KindHeld:
-		// This is the instant of the snapshot. The members' own timers decide whether it was in time.
-		c.startPhase(now, PhaseCut)
-		c.sendToTree(Message{Kind: KindCut}, nil)
-		c.startCollection(now, KindValidated, 0, validateTimeout)
-	default:
-		c.status.LongestHold = c.confirmations.longestHold
-		acquire, cut := c.status.Phases[1], &c.status.Phases[2]
-		validate := PhaseTiming{Phase: PhaseValidate, Slowest: cut.Slowest,
-			StartTime: min(max(acquire.StartTime+c.status.LongestHold.Duration, cut.StartTime), now)}
-		cut.Slowest = []Measurement{c.status.LongestHold}
-		c.status.Phases = append(c.status.Phases, validate)
-		c.startExport(now)
-	}
-}
-
-func (c *Coordinator) receiveRefusal(now time.Duration, member *memberState, message *Message) {
-	switch {
-	case message.Round != 0:
-		if c.confirmations.kind == KindReady && message.Round == c.round {
-			c.probeFailure = &message.Failure
-		}
-	case !c.dependsOn(member):
-	case c.status.GetPhase() == PhaseAcquire && message.Failure.Cause == CauseHoldBroken && now >= c.deadline:
-		c.abortForStraggler(now, "ACQUIRE", c.holdTimeout) // This member only waited for the straggler.
-	default:
-		c.abort(message.Failure)
-	}
-}
-
-func (c *Coordinator) abortForStraggler(now time.Duration, request string, timeout time.Duration) {
-	straggler := c.confirmations.findStraggler(c.plan.Attempt.Coordinator, timeout)
-	c.recordSlowest(append(c.confirmations.latencies, Measurement{Node: straggler, Duration: now - c.confirmations.startTime}))
-	if now > c.deadline+timeout {
-		c.abort(newFailure(c.plan.Attempt.Coordinator, CauseSlowMember, "the coordinator was stalled for %v", (now - c.deadline).Round(time.Millisecond)))
-		return
-	}
-	c.abort(newFailure(straggler, CauseSlowMember, "%s was not confirmed within %v", request, timeout))
-}
-
 func (c *Coordinator) abort(failure Failure) {
 	c.status.Failure = &failure
-	c.sendEnd()
-	for _, nodes := range c.tree {
-		if nodes[0] != failure.Node {
-			continue
-		}
-		for _, child := range nodes[1:] { // The relay may be unable to forward the abort.
-			c.sends = append(c.sends, Send{To: child, Message: Message{Kind: KindEnd, Attempt: c.plan.Attempt, Assignments: []Assignment{{Node: child}}}})
-		}
-	}
+	c.sendRequest(Message{Kind: KindEnd}, nil)
 }
 
-func (c *Coordinator) sendEnd() {
-	c.sendToTree(Message{Kind: KindEnd}, func(*memberState) Assignment { return Assignment{} })
-}
-
-// sendToTree sends request to each branch, with an assignment for each of its nodes unless assign is nil.
-func (c *Coordinator) sendToTree(request Message, assign func(*memberState) Assignment) {
-	request.Attempt = c.plan.Attempt
-	for _, nodes := range c.tree {
-		if assign != nil {
-			request.Assignments = make([]Assignment, len(nodes))
-			for index, node := range nodes {
-				request.Assignments[index] = assign(c.membersByNode[node])
-				request.Assignments[index].Node = node
-			}
-		}
-		c.sends = append(c.sends, Send{To: nodes[0], Message: request})
-	}
-}
-
-func (c *Coordinator) startCollection(now time.Duration, kind Kind, round uint32, timeout time.Duration) {
-	roots := make([]base.NodeID, len(c.tree))
-	for index, nodes := range c.tree {
-		roots[index] = nodes[0]
-	}
-	c.confirmations, c.deadline = newCollection(now, kind, round, roots), now+timeout
+func (c *Coordinator) abortForOwnStall(now time.Duration) {
+	c.abort(newFailure(c.plan.Attempt.Coordinator, CauseSlowMember, "the coordinator was stalled for %v", (now - c.deadline).Round(time.Millisecond)))
 }
 
 func (c *Coordinator) startPhase(now time.Duration, phase Phase) {
 	c.status.Phases = append(c.status.Phases, PhaseTiming{Phase: phase, StartTime: now})
 }
 
-// recordSlowest takes latencies in ascending order.
-func (c *Coordinator) recordSlowest(latencies []Measurement) {
-	slowest := slices.Clone(latencies[max(len(latencies)-maxSlowestCount, 0):])
-	slices.Reverse(slowest)
-	c.status.Phases[len(c.status.Phases)-1].Slowest = slowest
-}
+func (c *Coordinator) getPhaseTiming() *PhaseTiming { return &c.status.Phases[len(c.status.Phases)-1] }
 
 func (c *Coordinator) takeSends() []Send {
 	sends := c.sends

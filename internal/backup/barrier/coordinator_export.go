@@ -8,6 +8,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
+const (
+	pollInterval       = time.Second
+	memberSilenceLimit = 5 * time.Second
+)
+
 // ListPieces returns the pieces received so far, ordered by shard. In PhaseCommit there is exactly
 // one for each shard.
 func (c *Coordinator) ListPieces() []Piece {
@@ -30,42 +35,48 @@ func (c *Coordinator) ListPendingMembers() (nodes []base.NodeID) {
 	return nodes
 }
 
+// startExport keeps only the members that have a pin that counts.
 func (c *Coordinator) startExport(now time.Duration) {
-	c.confirmations = collection{}
 	c.startPhase(now, PhaseExport)
-	for _, member := range c.members {
+	c.members = slices.DeleteFunc(c.members, func(member *memberState) bool {
 		member.responseTime = now
-	}
+		if len(member.pinned) == 0 {
+			delete(c.membersByNode, member.node)
+		}
+		return len(member.pinned) == 0
+	})
+	c.status.MemberCount = len(c.members)
 	c.sendPoll(now)
 }
 
+// sendPoll names no incarnation for the other nodes, which ends their attempts.
 func (c *Coordinator) sendPoll(now time.Duration) {
+	c.round++
 	c.deadline = now + pollInterval
-	c.sendToTree(Message{Kind: KindExport, ExportPlan: c.plan.ExportPlan, Leaders: c.listLeaders()},
-		func(member *memberState) Assignment { return Assignment{PieceCount: len(member.pieces)} })
+	c.sendRequest(Message{Kind: KindExport, Round: c.round, ExportPlan: c.plan.ExportPlan, Leaders: c.listLeaders()}, func(member *memberState) Assignment {
+		assignment := Assignment{Incarnation: member.incarnation, PieceCount: len(member.pieces)}
+		if !member.hasStartedExport {
+			assignment.Leaderships = member.pinned
+		}
+		return assignment
+	})
 }
 
 func (c *Coordinator) pollExport(now time.Duration) {
 	if stall := now - c.deadline; stall > memberSilenceLimit-2*pollInterval {
-		c.abort(newFailure(c.plan.Attempt.Coordinator, CauseSlowMember, "the coordinator was stalled for %v", stall.Round(time.Millisecond)))
+		c.abortForOwnStall(now)
 		return
 	}
-	elapsed := now - c.status.Phases[len(c.status.Phases)-1].StartTime
-	for _, nodes := range c.tree {
-		relay := c.membersByNode[nodes[0]]
-		for _, node := range nodes {
-			switch member := c.membersByNode[node]; {
-			case !c.dependsOn(member):
-			case now-member.responseTime > memberSilenceLimit:
-				if now-relay.responseTime > memberSilenceLimit-2*pollInterval {
-					node = relay.node
-				}
-				c.abort(newFailure(node, CauseMemberLost, "no response for %v during the export", memberSilenceLimit))
-				return
-			case elapsed > c.plan.ExportTimeout && !member.isFinished:
-				c.abort(newFailure(node, CauseRepository, "the export to the repository did not finish within the export timeout of %v", c.plan.ExportTimeout))
-				return
-			}
+	elapsed := now - c.getPhaseTiming().StartTime
+	for _, member := range c.members {
+		switch {
+		case !c.dependsOn(member):
+		case now-member.responseTime > memberSilenceLimit:
+			c.abort(newFailure(member.node, CauseMemberLost, "no response for %v during the export", memberSilenceLimit))
+			return
+		case elapsed > c.plan.ExportTimeout && !member.isFinished:
+			c.abort(newFailure(member.node, CauseRepository, "the export to the repository did not finish within the export timeout of %v", c.plan.ExportTimeout))
+			return
 		}
 	}
 	c.sendPoll(now)
@@ -75,7 +86,7 @@ func (c *Coordinator) receiveProgress(now time.Duration, member *memberState, pr
 	if c.status.GetPhase() != PhaseExport {
 		return
 	}
-	member.responseTime = now
+	member.responseTime, member.hasStartedExport = now, true
 	c.addSum(member, progress.Sum)
 	knownCount := len(member.pieces) - progress.FirstPieceIndex
 	if member.isFinished || knownCount < 0 || knownCount > len(progress.Pieces) {
@@ -92,10 +103,9 @@ func (c *Coordinator) receiveProgress(now time.Duration, member *memberState, pr
 		return
 	}
 	member.isFinished = true
-	c.finishedCount++
-	timing := &c.status.Phases[len(c.status.Phases)-1]
-	timing.Slowest = append([]Measurement{{Node: member.node, Duration: now - timing.StartTime}}, timing.Slowest[:min(len(timing.Slowest), maxSlowestCount-1)]...)
-	if c.finishedCount < len(c.members) {
+	c.finishTimes = append(c.finishTimes, Measurement{Node: member.node, Duration: now - c.getPhaseTiming().StartTime})
+	c.getPhaseTiming().summarize(c.finishTimes)
+	if len(c.finishTimes) < len(c.members) {
 		return
 	}
 	if failure := c.checkCoverage(); failure != nil {
@@ -103,7 +113,7 @@ func (c *Coordinator) receiveProgress(now time.Duration, member *memberState, pr
 		return
 	}
 	c.startPhase(now, PhaseCommit)
-	c.sendEnd()
+	c.sendRequest(Message{Kind: KindEnd}, nil)
 }
 
 // checkCoverage verifies that each shard has exactly one piece, from the leader and the term that
@@ -116,10 +126,10 @@ func (c *Coordinator) checkCoverage() *Failure {
 		failure := newFailure(node, CauseCoverage, format, arguments...)
 		return &failure
 	}
-	pieceCounts := make([]int, len(c.claims))
+	pieceCounts := make([]int, len(c.pins))
 	for _, member := range c.members {
 		for _, piece := range member.pieces {
-			if piece.Shard == 0 || int(piece.Shard) > len(c.claims) || c.claims[piece.Shard-1] != (claim{member: member, term: piece.Term}) {
+			if piece.Shard == 0 || int(piece.Shard) > len(c.pins) || c.pins[piece.Shard-1] != (claim{member: member, term: piece.Term}) {
 				return describe(member.node, "the piece of shard %d in term %d was not assigned to this member", piece.Shard, piece.Term)
 			}
 			pieceCounts[piece.Shard-1]++
@@ -127,7 +137,7 @@ func (c *Coordinator) checkCoverage() *Failure {
 	}
 	for index, pieceCount := range pieceCounts {
 		if pieceCount != 1 {
-			return describe(c.claims[index].member.node, "shard %d has %d pieces, expected 1", index+1, pieceCount)
+			return describe(c.pins[index].member.node, "shard %d has %d pieces, expected 1", index+1, pieceCount)
 		}
 	}
 	return nil

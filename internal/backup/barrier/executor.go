@@ -3,12 +3,15 @@ package barrier
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-var errBehindChain = errors.New("the member is behind what another replica has uploaded")
+// ErrGateInUse means that another attempt holds the apply gate.
+var ErrGateInUse = errors.New("another attempt holds the apply gate")
 
 // Hold is a closed apply gate.
 type Hold interface {
@@ -17,10 +20,12 @@ type Hold interface {
 	Release()
 }
 
-// GroupTerm is a Raft group and one of its terms.
-type GroupTerm struct {
-	Group base.GroupID
-	Term  uint64
+// Pin names the shards to freeze: one view of their applied state for Export, and another, the state pin, for
+// ComputeSum, as far as Attempt.Checksum calls for them.
+type Pin struct {
+	Attempt     AttemptID
+	Generation  base.Generation
+	Leaderships []Leadership
 }
 
 // Server is the node that an Executor acts on: a real one or a simulated one.
@@ -29,20 +34,23 @@ type Server interface {
 	SendMessage(Send)
 	SuspendChanges(timeout time.Duration)
 	ResumeChanges()
-	// ListGroups returns the groups that have a replica on this node, unless it is handing their leadership over.
+	// ListGroups returns the groups that have a replica on this node in ascending order, unless it is handing their leadership over.
 	ListGroups() ([]base.GroupID, error)
-	// GetServingTerm reports whether this node leads group and has applied an entry of its term.
-	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
-	// CloseGate closes the apply gate, which opens by itself after timeout or an election.
-	CloseGate(timeout time.Duration) (Hold, error)
+	// ListServedShards returns the shards of generation that this node leads and in which it has applied an entry of its term.
+	// Until then, writes that an earlier leader acknowledged may be unapplied.
+	ListServedShards(generation base.Generation) []Leadership
+	// CloseGate carries out the first half of CloseAndPin. Its error may wrap ErrGateInUse.
+	CloseGate(CloseAndPin) (Hold, error)
 	PinShards(Pin) error
+	// SetTag carries out SetTag, and returns the argument of Node.OnTagged.
+	SetTag(*Tag) LogSequences
 	GetPinnedIndex(group base.GroupID) uint64
 	// GetLastIndex returns the end of the log of group.
 	GetLastIndex(group base.GroupID) uint64
 	// ReleasePin cancels the export, if one runs, and releases the pin, if there is one.
 	ReleasePin()
-	// StartValidation confirms each leadership with a quorum. The answer is Node.OnValidated.
-	StartValidation(attempt AttemptID, leaderships []GroupTerm)
+	// StartValidation carries out Validate.
+	StartValidation(Validate)
 	// StartExport uploads from the pin. Export names the answers.
 	StartExport(Export)
 	// StartSum and ReleaseStatePin carry out ComputeSum and UnpinState.
@@ -86,19 +94,27 @@ func (e *Executor) execute(action Action) []Action {
 		e.server.ResumeChanges()
 	case ListLeaderships:
 		return e.listLeaderships(action)
-	case CloseGate:
-		return e.closeGate(action)
+	case CloseAndPin:
+		leaderships, cause, err := e.closeAndPin(action)
+		return e.node.OnPinned(e.server.GetMonotonicTime(), action.Attempt, leaderships, cause, err)
+	case SetTag:
+		if sequences := e.server.SetTag(action.Tag); action.Tag != nil {
+			return e.node.OnTagged(*action.Tag, sequences)
+		}
+	case CheckHold:
+		isUnbroken := e.hold.IsUnbroken()
+		return e.node.OnHoldChecked(e.server.GetMonotonicTime(), action.Attempt, isUnbroken)
 	case OpenGate:
 		e.openGate()
-	case Pin:
-		return e.pinShards(action)
-	case Validate:
-		leaderships := make([]GroupTerm, len(action.Leaderships))
-		for index, leadership := range action.Leaderships {
-			leaderships[index] = GroupTerm{base.NewGroupID(action.Generation, leadership.Shard), leadership.Term}
+		if action.IsCharged {
+			e.node.OnGateOpened(e.server.GetMonotonicTime())
 		}
-		e.server.StartValidation(action.Attempt, leaderships)
+	case Validate:
+		e.server.StartValidation(action)
 	case Export:
+		if err := e.checkChains(action); err != nil {
+			return e.node.OnExportFinished(e.server.GetMonotonicTime(), action.Attempt, CauseSlowMember, err)
+		}
 		e.server.StartExport(action)
 	case ComputeSum:
 		e.server.StartSum(action)
@@ -110,34 +126,31 @@ func (e *Executor) execute(action Action) []Action {
 	return nil
 }
 
-// listLeaderships omits a shard whose new leader has yet to apply an entry of its term: ACQUIRE
-// would be refused for it, whereas PREPARE can ask again at no cost to writers.
+// listLeaderships omits a shard that would lack a valid pin, because PREPARE can ask again at no cost to writers.
 func (e *Executor) listLeaderships(action ListLeaderships) []Action {
 	groups, err := e.server.ListGroups()
 	if err != nil {
 		return nil
 	}
-	var leaderships []Leadership
-	for _, group := range groups {
-		if term, isServing := e.server.GetServingTerm(group); isServing && group.Generation() == action.Generation {
-			leaderships = append(leaderships, Leadership{Shard: group.Shard(), Term: term})
-		}
-	}
+	leaderships := slices.DeleteFunc(e.server.ListServedShards(action.Generation), func(leadership Leadership) bool {
+		_, isListed := slices.BinarySearch(groups, base.NewGroupID(action.Generation, leadership.Shard))
+		return !isListed
+	})
 	return e.node.OnLeadershipsListed(e.server.GetMonotonicTime(), action.Attempt, leaderships)
 }
 
-func (e *Executor) closeGate(action CloseGate) []Action {
-	hold, err := e.server.CloseGate(action.Timeout)
-	if err == nil {
-		e.hold = hold
+func (e *Executor) closeAndPin(action CloseAndPin) (pinned []Leadership, cause Cause, err error) {
+	hold, err := e.server.CloseGate(action)
+	if errors.Is(err, ErrGateInUse) {
+		return nil, CauseHoldRate, err
+	} else if err != nil {
+		return nil, CauseHoldBroken, fmt.Errorf("close the apply gate: %w", err)
 	}
-	appliedTerms := make([]uint64, len(action.Leaderships))
-	for index, group := range ListGroups(action.Generation, action.Leaderships) {
-		if term, isServing := e.server.GetServingTerm(group); isServing {
-			appliedTerms[index] = term
-		}
+	e.hold, pinned = hold, e.server.ListServedShards(action.Generation)
+	if err := e.server.PinShards(Pin{Attempt: action.Attempt, Generation: action.Generation, Leaderships: pinned}); err != nil {
+		return nil, CauseStorage, fmt.Errorf("pin the engine: %w", err)
 	}
-	return e.node.OnGateClosed(e.server.GetMonotonicTime(), action.Attempt, appliedTerms, err)
+	return pinned, "", nil
 }
 
 func (e *Executor) openGate() {
@@ -147,18 +160,27 @@ func (e *Executor) openGate() {
 	}
 }
 
-func (e *Executor) pinShards(action Pin) []Action {
-	err := e.server.PinShards(action)
+// checkChains fails if a follower's merge ends at an entry that the leader had yet to apply at its pin. If the log lacks
+// that entry, it was rolled back, which the coordinator learns from the export.
+func (e *Executor) checkChains(action Export) error {
 	for _, leadership := range action.Leaderships {
-		// A follower's merge can end at an entry that the leader has yet to apply. If the log lacks
-		// that entry, it was rolled back, which the coordinator learns from the export.
 		group := base.NewGroupID(action.Generation, leadership.Shard)
-		isIncrement := err == nil && leadership.AfterIndex > 0
-		if isIncrement && e.server.GetPinnedIndex(group) < leadership.AfterIndex && e.server.GetLastIndex(group) >= leadership.AfterIndex {
-			err = fmt.Errorf("%w: shard %d has not applied index %d", errBehindChain, leadership.Shard, leadership.AfterIndex)
+		if leadership.AfterIndex > 0 && e.server.GetPinnedIndex(group) < leadership.AfterIndex && e.server.GetLastIndex(group) >= leadership.AfterIndex {
+			return fmt.Errorf("the member is behind what another replica has uploaded: shard %d had not applied index %d", leadership.Shard, leadership.AfterIndex)
 		}
 	}
-	return e.node.OnPinned(e.server.GetMonotonicTime(), action.Attempt, e.hold.IsUnbroken(), err)
+	return nil
+}
+
+// ListServedShards describes the shards of generation among served, which are replicas that serve.
+func ListServedShards(generation base.Generation, served []multiraft.ReplicaStatus) (leaderships []Leadership) {
+	for _, status := range served {
+		if status.Group != base.SystemGroup && status.Group.Generation() == generation {
+			leaderships = append(leaderships, Leadership{Shard: status.Group.Shard(), Term: status.Term,
+				Membership: Membership{VoterSets: status.VoterSets, HighestReplica: status.HighestReplica}})
+		}
+	}
+	return leaderships
 }
 
 // ListGroups returns the Raft groups of leaderships.

@@ -1,34 +1,19 @@
 package barrier
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-const linkDelay = time.Millisecond
-
-// testServer is a Node and a model of the server around it. Server i initially leads shard i.
-type testServer struct {
-	id   base.NodeID
-	node *Node
-	// terms and appliedTerms hold, for each shard that the server believes it leads, its term and
-	// the term of the last applied entry.
-	terms, appliedTerms map[base.ShardID]uint64
-	// The gate is closed while the time is less than gateOpenTime.
-	gateCloseTime, gateOpenTime time.Duration
-	holdCount                   int
-	isPinned, isSuspended       bool
-	frozenUntil, pinDelay       time.Duration
-	// export replaces the default export, which succeeds at once.
-	export func(Export)
-	// The sum of a server is its id. It takes sumDelay, and needs the state pins of all members.
-	sumDelay    time.Duration
-	hasStatePin bool
-}
+const (
+	linkDelay = time.Millisecond
+	// lastIndex is the end of every log.
+	lastIndex = 7
+)
 
 type testEvent struct {
 	time time.Duration
@@ -42,27 +27,70 @@ type testCluster struct {
 	events       []testEvent
 	servers      []*testServer
 	highestTerms map[base.ShardID]uint64
+	memberships  map[base.ShardID]Membership
+	peers        map[base.NodeID][]base.NodeID
 	plan         Plan
 	coordinator  *Coordinator
+	timerTime    time.Duration
 	// intercept returns the extra delay of a message, or Never to drop it.
 	intercept func(from base.NodeID, send Send) time.Duration
-	// sent records every message, with its sender in Origin if that is not set.
+	// tagDelay does the same for a Raft batch.
+	tagDelay func(from, to base.NodeID) time.Duration
+	// lacksGateTimers leaves the end of each hold to the Node.
+	lacksGateTimers bool
+	// sent records every message.
 	sent []Send
 }
 
+// newTestCluster returns a cluster in which server i leads shard i, and is its only replica.
 func newTestCluster(t *testing.T, serverCount int) *testCluster {
-	c := &testCluster{t: t, highestTerms: map[base.ShardID]uint64{}, plan: Plan{
-		Attempt: AttemptID{Term: 1, Coordinator: 1}, Generation: 1, ShardCount: serverCount,
-		HoldTimeout: DefaultHoldTimeout, ExportTimeout: time.Minute, MaxFlatFanOut: 4,
-	}}
+	c := &testCluster{t: t, highestTerms: map[base.ShardID]uint64{}, memberships: map[base.ShardID]Membership{}, peers: map[base.NodeID][]base.NodeID{},
+		tagDelay: func(_, _ base.NodeID) time.Duration { return 0 }, plan: Plan{
+			Attempt: AttemptID{Term: 1, Coordinator: 1, IsLegacy: strings.Contains(t.Name(), "/legacy")}, Generation: 1, ShardCount: serverCount,
+			HoldTimeout: DefaultHoldTimeout, ExportTimeout: time.Minute, MaxFlatFanOut: 4,
+		}}
 	for index := 1; index <= serverCount; index++ {
 		id, shard := base.NodeID(index), base.ShardID(index)
-		c.servers = append(c.servers, &testServer{id: id, node: NewNode(id, 1),
-			terms: map[base.ShardID]uint64{shard: 1}, appliedTerms: map[base.ShardID]uint64{shard: 1}})
+		c.servers = append(c.servers, &testServer{cluster: c, id: id, terms: map[base.ShardID]uint64{shard: 1}, seenSequences: LogSequences{}, appliedIndex: lastIndex})
+		c.getServer(id).start()
 		c.highestTerms[shard] = 1
 		c.plan.Candidates, c.plan.KnownLeaders = append(c.plan.Candidates, id), append(c.plan.KnownLeaders, id)
 	}
 	return c
+}
+
+// newReplicatedCluster also gives shard i a follower on each of the next replicaCount-1 servers.
+func newReplicatedCluster(t *testing.T, serverCount, replicaCount int) *testCluster {
+	c := newTestCluster(t, serverCount)
+	for index := range serverCount {
+		var nodes []base.NodeID
+		for offset := range replicaCount {
+			nodes = append(nodes, base.NodeID((index+offset)%serverCount+1))
+		}
+		c.setVoters(base.ShardID(index+1), nodes, nil)
+	}
+	return c
+}
+
+func (c *testCluster) setVoters(shard base.ShardID, nodes, outgoingNodes []base.NodeID) {
+	var membership Membership
+	for setIndex, set := range [][]base.NodeID{nodes, outgoingNodes} {
+		for _, node := range set {
+			membership.VoterSets[setIndex] = append(membership.VoterSets[setIndex], base.NewReplicaID(1, node))
+			for _, peer := range slices.Concat(nodes, outgoingNodes) {
+				if peer != node && !slices.Contains(c.peers[node], peer) {
+					c.peers[node] = append(c.peers[node], peer)
+				}
+			}
+		}
+	}
+	c.memberships[shard] = membership
+}
+
+// runBothProtocols runs test with stand-ins, and again in a subtest whose clusters make legacy attempts.
+func runBothProtocols(t *testing.T, test func(*testing.T)) {
+	t.Run("stand-ins", test)
+	t.Run("legacy", test)
 }
 
 func (c *testCluster) getServer(id base.NodeID) *testServer { return c.servers[id-1] }
@@ -71,11 +99,14 @@ func (c *testCluster) getServer(id base.NodeID) *testServer { return c.servers[i
 func (c *testCluster) electLeader(id base.NodeID, shard base.ShardID, hasAppliedOwnTerm bool) {
 	server := c.getServer(id)
 	c.highestTerms[shard]++
-	server.terms[shard], server.appliedTerms[shard] = c.highestTerms[shard], c.highestTerms[shard]
-	if !hasAppliedOwnTerm {
-		server.appliedTerms[shard]--
+	if hasAppliedOwnTerm {
+		server.terms[shard] = c.highestTerms[shard]
 	}
-	server.gateOpenTime = min(server.gateOpenTime, c.now)
+	server.openGate()
+}
+
+func (c *testCluster) freeze(id base.NodeID, duration time.Duration) {
+	c.getServer(id).frozenUntil = c.now + duration
 }
 
 // onFirst runs action when the first message of the given kind is sent to the node.
@@ -140,7 +171,7 @@ func (c *testCluster) deliver(from base.NodeID, send Send, delay time.Duration) 
 		if message.IsForCoordinator(send.To) {
 			c.executeSends(c.coordinator.Receive(c.now, message))
 		} else {
-			c.execute(server, server.node.Receive(c.now, from, message))
+			server.handle(func(now time.Duration) []Action { return server.node.Receive(now, from, message) })
 		}
 	})
 }
@@ -149,83 +180,14 @@ func (c *testCluster) executeSends(sends []Send) {
 	for _, send := range sends {
 		c.send(1, send)
 	}
-	if coordinator, deadline := c.coordinator, c.coordinator.GetDeadline(); deadline != Never && len(sends) > 0 {
-		c.runOn(c.servers[0], deadline-c.now, func() { c.executeSends(coordinator.Tick(c.now)) })
-	}
-}
-
-func (c *testCluster) execute(server *testServer, actions []Action) {
-	for _, action := range actions {
-		c.executeAction(server, action)
-	}
-	if node, deadline := server.node, server.node.GetDeadline(); deadline != Never {
-		c.runOn(server, max(deadline-c.now, 0), func() {
-			if node == server.node && c.now >= node.GetDeadline() {
-				c.execute(server, node.Tick(c.now))
+	if coordinator, deadline := c.coordinator, c.coordinator.GetDeadline(); deadline != Never && (deadline != c.timerTime || deadline <= c.now) {
+		c.timerTime = deadline
+		c.runOn(c.servers[0], max(deadline-c.now, 0), func() {
+			if coordinator == c.coordinator {
+				c.executeSends(coordinator.Tick(c.now))
 			}
 		})
 	}
-}
-
-func (c *testCluster) executeAction(server *testServer, action Action) {
-	switch action := action.(type) {
-	case Send:
-		c.send(server.id, action)
-	case SuspendChanges:
-		server.isSuspended = true
-	case ResumeChanges:
-		server.isSuspended = false
-	case ListLeaderships:
-		var leaderships []Leadership
-		for shard, term := range server.terms {
-			leaderships = append(leaderships, Leadership{Shard: shard, Term: term})
-		}
-		c.execute(server, server.node.OnLeadershipsListed(c.now, action.Attempt, leaderships))
-	case CloseGate:
-		server.gateCloseTime, server.gateOpenTime = c.now, c.now+action.Timeout
-		server.holdCount++
-		var appliedTerms []uint64
-		for _, leadership := range action.Leaderships {
-			appliedTerms = append(appliedTerms, server.appliedTerms[leadership.Shard])
-		}
-		c.execute(server, server.node.OnGateClosed(c.now, action.Attempt, appliedTerms, nil))
-	case OpenGate:
-		server.gateOpenTime = min(server.gateOpenTime, c.now)
-	case Pin:
-		// The whole process stalls in the pin, so only the gate's own timer can fire.
-		server.isPinned, server.hasStatePin = action.Attempt.Checksum != ChecksumOnly, action.Attempt.Checksum != ChecksumNone
-		server.frozenUntil = c.now + server.pinDelay
-		c.schedule(max(server.pinDelay-1, 0), func() {
-			c.execute(server, server.node.OnPinned(c.now, action.Attempt, c.now < server.gateOpenTime, nil))
-		})
-	case Validate:
-		c.runOn(server, linkDelay, func() {
-			var err error
-			if slices.ContainsFunc(action.Leaderships, func(leadership Leadership) bool { return leadership.Term != c.highestTerms[leadership.Shard] }) {
-				err = errors.New("a quorum has a higher term")
-			}
-			c.execute(server, server.node.OnValidated(c.now, action.Attempt, err))
-		})
-	case Export:
-		if server.export != nil {
-			server.export(action)
-		} else {
-			c.finishExport(server, action.Attempt, action.Leaderships)
-		}
-	case ComputeSum:
-		c.runOn(server, server.sumDelay, func() { c.finishSum(server, action) })
-	case UnpinState:
-		server.hasStatePin = false
-	case Unpin:
-		server.isPinned = false
-	}
-}
-
-func (c *testCluster) finishExport(server *testServer, attempt AttemptID, leaderships []Leadership) {
-	for _, leadership := range leaderships {
-		server.node.OnExportProgress(c.now, attempt, Progress{100, 100}, []Piece{{Shard: leadership.Shard, Term: leadership.Term, Descriptor: []byte{byte(server.id)}}})
-	}
-	c.execute(server, server.node.OnExportFinished(c.now, attempt, "", nil))
 }
 
 func (c *testCluster) startAttempt() {
@@ -239,6 +201,7 @@ func (c *testCluster) startAttempt() {
 // once the leases have expired.
 func (c *testCluster) runAttempt() *Status {
 	c.t.Helper()
+	startTime := c.now
 	c.startAttempt()
 	c.runFor(2 * time.Minute)
 	if !c.coordinator.IsDone() {
@@ -251,8 +214,10 @@ func (c *testCluster) runAttempt() *Status {
 		if server.hasStatePin {
 			c.t.Errorf("server %d has a state pin, expected none", server.id)
 		}
-		if duration := server.gateOpenTime - server.gateCloseTime; duration > DefaultHoldTimeout {
-			c.t.Errorf("server %d held writes for %v, expected at most %v", server.id, duration, DefaultHoldTimeout)
+		for _, hold := range server.holds {
+			if duration := hold.endTime - max(hold.startTime, min(server.frozenUntil, hold.endTime)); duration > c.coordinator.window.HoldTimeout && hold.startTime >= startTime {
+				c.t.Errorf("server %d held writes for %v while it ran, expected at most %v", server.id, duration, c.coordinator.window.HoldTimeout)
+			}
 		}
 	}
 	return c.coordinator.GetStatus()
@@ -285,7 +250,7 @@ func (c *testCluster) expectFailure(phase Phase, cause Cause, node base.NodeID) 
 
 func (c *testCluster) countHolds() (count int) {
 	for _, server := range c.servers {
-		count += server.holdCount
+		count += len(server.holds)
 	}
 	return count
 }

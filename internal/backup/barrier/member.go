@@ -1,245 +1,222 @@
 package barrier
 
 import (
-	"errors"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// maxPiecesPerMessage keeps progress messages far below the transport's size limit.
-const maxPiecesPerMessage = 1024
+// maxValidateDelay bounds the wait between the release and VALIDATE.
+const maxValidateDelay = 10 * time.Millisecond
 
-type step uint8
-
-const (
-	stepIdle step = iota
-	stepPrepared
-	stepProbed
-	stepClosingGate
-	stepHolding
-	stepPinning
-	// stepReleased lasts from the opening of the gate to the start of VALIDATE.
-	stepReleased
-	stepValidating
-	stepValidated
-	stepExporting
-	stepExported
-)
-
-func (s step) isHolding() bool { return s >= stepClosingGate && s <= stepPinning }
-
-func (n *Node) isAt(attempt AttemptID, expected step) bool {
-	return attempt == n.attempt && n.step == expected
+// holdState describes the hold of a member.
+type holdState struct {
+	window Window
+	// hasHeardOfCut can be set before the pin, on a late member.
+	hasHeardOfCut bool
+	// isConfirmed is set once CUT has shown that the confirmation of this member was in time.
+	isConfirmed                   bool
+	isGateClosed, isInGracePeriod bool
+	// holdTimeout includes the grace period.
+	holdStartTime, holdTimeout, holdDuration time.Duration
+	// seenSequences has the highest log sequence that the member had seen of each peer when it set its first tag.
+	seenSequences LogSequences
 }
 
-func (n *Node) prepare(now time.Duration, from base.NodeID, request *Message) {
-	if n.step != stepPrepared || request.Round <= n.round {
+// prepare answers KindPrepare and KindProbe.
+func (n *Node) prepare(now time.Duration, request *Message) {
+	if n.step != stepPrepared {
 		return
 	}
-	n.parent, n.round, n.generation, n.deadline = from, request.Round, request.Generation, now+prepareLease
-	n.actions = append(n.actions, SuspendChanges{Timeout: prepareLease}, ListLeaderships{Attempt: n.attempt, Generation: n.generation})
+	n.generation, n.configuredTimeout, n.deadline = request.Generation, request.HoldTimeout, now+prepareLease
+	if request.Kind == KindPrepare {
+		n.actions = append(n.actions, SuspendChanges{Timeout: prepareLease}, ListLeaderships{Attempt: n.attempt, Generation: n.generation})
+	} else {
+		n.respond(n.describeReadiness(now, KindReady))
+	}
+}
+
+func (n *Node) describeReadiness(now time.Duration, kind Kind) Message {
+	delay, allowance := n.budget.planHold(now, n.configuredTimeout)
+	return Message{Kind: kind, Round: n.round, Time: now, HoldDelay: delay, HoldAllowance: allowance}
 }
 
 // OnLeadershipsListed answers ListLeaderships.
-func (n *Node) OnLeadershipsListed(_ time.Duration, attempt AttemptID, leaderships []Leadership) []Action {
-	if n.isAt(attempt, stepPrepared) {
-		n.send(n.parent, Message{Kind: KindReport, Round: n.round, Incarnation: n.incarnation, Leaderships: leaderships})
+func (n *Node) OnLeadershipsListed(now time.Duration, attempt AttemptID, leaderships []Leadership) []Action {
+	if n.isAt(attempt, stepPrepared) || n.isAt(attempt, stepValidated) {
+		report := n.describeReadiness(now, KindReport)
+		report.Leaderships = leaderships
+		n.respond(report)
 	}
 	return n.takeActions()
 }
 
-func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message) {
-	if n.step > stepProbed || request.Round <= n.round {
-		return
+// observeRequest handles KindAcquire and KindCut.
+func (n *Node) observeRequest(now time.Duration, request *Message) {
+	state := TagHolding
+	if request.Kind == KindCut {
+		state, n.isConfirmed = TagCut, n.isConfirmed || request.Assignments[0].Incarnation == n.incarnation
 	}
-	n.parent = from
-	if request.Assignments[0].Incarnation != n.incarnation {
-		n.fail(CauseMemberLost, "the member restarted during the attempt")
-		return
-	}
-	if n.failIfHoldIsEarly(now) {
-		return
-	}
-	n.step, n.round, n.deadline = stepProbed, request.Round, now+prepareLease
-	n.leaderships, n.holdTimeout, n.children = request.Assignments[0].Leaderships, min(request.HoldTimeout, MaxHoldTimeout), nil
-	for _, child := range request.Assignments[1:] {
-		n.children = append(n.children, child.Node)
-	}
-	n.startCollection(now, KindReady, n.round, probeTimeout*3/4)
-	n.collect(now, Message{Kind: KindReady, Round: n.round, Origin: n.id})
+	n.observeHold(now, Tag{Generation: request.Generation, State: state, Window: request.Window})
 }
 
-// failIfHoldIsEarly enforces MinHoldInterval, and reports whether it has failed the attempt.
-func (n *Node) failIfHoldIsEarly(now time.Duration) bool {
-	isEarly := now < *n.nextHoldTime
-	if isEarly {
-		n.fail(CauseHoldRate, "the member held writes less than %v ago", MinHoldInterval)
-	}
-	return isEarly
-}
-
-func (n *Node) acquire(now time.Duration) {
-	n.step, n.holdStartTime, *n.nextHoldTime = stepClosingGate, now, now+MinHoldInterval
-	n.deadline = now + n.holdTimeout
-	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now})
-}
-
-// OnGateClosed answers CloseGate. appliedTerms has one entry for each of its leaderships: the term
-// of the last entry that this node has applied as the shard's leader, or 0.
-func (n *Node) OnGateClosed(now time.Duration, attempt AttemptID, appliedTerms []uint64, err error) []Action {
-	if !n.isAt(attempt, stepClosingGate) {
-		return nil
-	}
-	if err != nil {
-		n.fail(CauseHoldBroken, "close the apply gate: %v", err)
-		return n.takeActions()
-	}
-	// The own-term rule: until then, writes that an earlier leader acknowledged may be unapplied.
-	for index, leadership := range n.leaderships {
-		if appliedTerms[index] != leadership.Term {
-			n.fail(CauseLeadershipChanged, "the member does not serve shard %d in term %d", leadership.Shard, leadership.Term)
-			return n.takeActions()
+// observeHold acts on what the coordinator or a peer knows of the hold.
+func (n *Node) observeHold(now time.Duration, tag Tag) {
+	switch {
+	case n.step != stepPrepared && n.step != stepHolding:
+	case tag.State == TagAborted:
+		if tag.FailedNode != 0 {
+			n.refusal = newFailure(tag.FailedNode, CauseHoldBroken, "the member has aborted the attempt")
 		}
+		n.endAttempt(tag.FailedNode)
+	case n.step == stepPrepared:
+		n.generation, n.window, n.hasHeardOfCut = tag.Generation, tag.Window, tag.State == TagCut
+		n.acquire(now, n.clock.getOffset(now, n.attempt))
+	case tag.State == TagCut:
+		n.window, n.hasHeardOfCut = tag.Window, true
+		n.cut(now)
 	}
-	n.step = stepHolding
-	n.collect(now, Message{Kind: KindHeld, Origin: n.id})
-	return n.takeActions()
 }
 
-func (n *Node) cut() {
-	n.step, n.hasStatePin = stepPinning, n.attempt.Checksum != ChecksumNone
-	n.actions = append(n.actions, Pin{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
-}
-
-// OnPinned answers Pin. isHoldUnbroken must be read from the gate after the pin has returned.
-func (n *Node) OnPinned(now time.Duration, attempt AttemptID, isHoldUnbroken bool, err error) []Action {
-	switch {
-	case !n.isAt(attempt, stepPinning):
-	case errors.Is(err, errBehindChain):
-		n.fail(CauseSlowMember, "%v", err)
-	case err != nil:
-		n.fail(CauseStorage, "pin the engine: %v", err)
-	case !isHoldUnbroken:
-		n.fail(CauseHoldBroken, "the hold timer or an election opened the gate before the pin, %v into the hold", (now - n.holdStartTime).Round(time.Microsecond))
-	default:
-		// VALIDATE sends several packets for each one of CUT, and would delay the release of members
-		// that still hold. It waits until they are likely to be done (journal/barrier-scale.md).
-		n.step, n.holdDuration = stepReleased, now-n.holdStartTime
-		n.deadline = now + min(2*(now-n.windowStartTime), n.holdTimeout)
-		n.actions = append(n.actions, OpenGate{})
+// acquire closes the gate until the end of the window. After that, or if offset is unknown, it holds only for the grace period.
+func (n *Node) acquire(now time.Duration, offset ClockOffset) {
+	lateness := validateTimeout + n.window.Length
+	if offset.IsKnown {
+		lateness = max(now-n.window.StartTime-offset.Duration, 0)
 	}
-	return n.takeActions()
-}
-
-// OnValidated answers Validate. err is nil only if every shard was confirmed.
-func (n *Node) OnValidated(now time.Duration, attempt AttemptID, err error) []Action {
-	switch {
-	case !n.isAt(attempt, stepValidating):
-	case err != nil:
-		n.fail(CauseLeadershipChanged, "confirm leadership after the cut: %v", err)
-	default:
-		n.step = stepValidated
-		n.collect(now, Message{Kind: KindValidated, Origin: n.id, LongestHold: Measurement{Node: n.id, Duration: n.holdDuration}})
-		n.actions = append(n.actions, ResumeChanges{})
-	}
-	return n.takeActions()
-}
-
-func (n *Node) acceptPoll(now time.Duration, poll *Message) {
-	if n.step < stepValidated {
+	grace, allowance := min(gracePeriod, n.window.HoldTimeout), n.budget.getAllowance(now, n.configuredTimeout)
+	if allowance < grace {
+		n.fail(CauseHoldRate, "the member has held writes too recently")
 		return
 	}
-	n.deadline = now + ExportLease
-	if n.step == stepValidated {
-		n.startExport(now, poll)
-		return
-	}
-	if len(poll.Leaders) == 0 {
-		n.unpinState()
-	}
-	n.sentPieceCount = min(poll.Assignments[0].PieceCount, len(n.pieces))
-	n.sendProgress()
+	n.holdTimeout = max(min(n.window.HoldTimeout, n.window.Length-lateness, allowance, MaxHoldTimeout), grace)
+	n.step, n.isGateClosed, n.hasStatePin = stepPinning, true, n.attempt.Checksum != ChecksumNone
+	n.holdStartTime, n.deadline = now, now+n.holdTimeout-grace
+	n.actions = append(n.actions, CloseAndPin{Attempt: n.attempt, Generation: n.generation, Timeout: n.holdTimeout - grace, GracePeriod: grace, EarliestTime: now - lateness})
 }
 
-func (n *Node) startExport(now time.Duration, poll *Message) {
-	if n.hasStatePin {
-		n.actions = append(n.actions, ComputeSum{Attempt: n.attempt, Leaders: poll.Leaders})
-	}
-	if n.attempt.Checksum == ChecksumOnly {
-		n.step = stepExported
-		return
-	}
-	n.step, n.progressTime = stepExporting, now
-	n.actions = append(n.actions, Export{Plan: poll.ExportPlan, Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
-}
-
-// OnExportProgress reports that the export is alive. pieces, which may be empty, have become
-// durable since the last call.
-func (n *Node) OnExportProgress(now time.Duration, attempt AttemptID, progress Progress, pieces []Piece) []Action {
-	if n.isAt(attempt, stepExporting) {
-		n.progressTime, n.progress, n.pieces = now, progress, append(n.pieces, pieces...)
-	}
-	return nil
-}
-
-// OnExportFinished reports the end of the export. cause classifies err, if that is not nil.
-func (n *Node) OnExportFinished(_ time.Duration, attempt AttemptID, cause Cause, err error) []Action {
-	if !n.isAt(attempt, stepExporting) {
+// OnPinned answers CloseAndPin. cause classifies err, if that is not nil.
+func (n *Node) OnPinned(now time.Duration, attempt AttemptID, leaderships []Leadership, cause Cause, err error) []Action {
+	if !n.isAt(attempt, stepPinning) {
 		return nil
 	}
 	if err != nil {
 		n.fail(cause, "%v", err)
 		return n.takeActions()
 	}
-	n.step = stepExported
-	n.sendProgress()
-	n.actions = append(n.actions, Unpin{})
+	n.step, n.leaderships = stepHolding, leaderships
+	if len(leaderships) == 0 { // Only the tag of such a member matters, so its stalls abort nothing.
+		n.isGateClosed, n.deadline, n.actions = false, now+prepareLease, append(n.actions, OpenGate{})
+	}
+	switch {
+	case attempt.IsLegacy:
+		n.confirmLegacyHold(now)
+	case n.hasHeardOfCut:
+		n.cut(now)
+	default:
+		n.setTag(TagHolding, 0)
+	}
 	return n.takeActions()
 }
 
-func (n *Node) sendProgress() {
-	for isLast := false; !isLast; {
-		start, end := n.sentPieceCount, min(n.sentPieceCount+maxPiecesPerMessage, len(n.pieces))
-		n.sentPieceCount, isLast = end, end == len(n.pieces)
-		n.send(n.parent, Message{Kind: KindProgress, FirstPieceIndex: start, Pieces: n.pieces[start:end:end],
-			Progress: n.progress, Sum: n.sum, IsFinished: isLast && n.step == stepExported && !n.isSumPending()})
+// OnTagged answers SetTag. sequences has the log sequence of this node, read after the tag was set, and the highest that it
+// has seen of each peer. No tagged batch of the attempt may reach Raft before the first such call.
+func (n *Node) OnTagged(tag Tag, sequences LogSequences) []Action {
+	if tag.Attempt != n.attempt || n.step == stepIdle {
+		return nil
+	}
+	if n.seenSequences == nil {
+		n.seenSequences = sequences
+	}
+	if tag.State == TagHolding {
+		n.respond(Message{Kind: KindHeld, LogSequences: LogSequences{n.id: sequences[n.id]}})
+	}
+	return n.takeActions()
+}
+
+func (n *Node) cut(now time.Duration) {
+	if n.isGateClosed {
+		n.actions = append(n.actions, CheckHold{Attempt: n.attempt})
+	} else {
+		n.release(now)
 	}
 }
 
-func (n *Node) expire(now time.Duration) {
+// OnHoldChecked answers CheckHold.
+func (n *Node) OnHoldChecked(now time.Duration, attempt AttemptID, isHoldUnbroken bool) []Action {
 	switch {
-	case n.step.isHolding():
-		n.fail(CauseHoldBroken, "the hold timer fired after %v, before the cut", n.holdTimeout)
-	case n.step == stepReleased:
-		n.step, n.deadline = stepValidating, now+ExportLease
-		n.actions = append(n.actions, Validate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+	case !n.isAt(attempt, stepHolding):
+	case !isHoldUnbroken:
+		n.fail(CauseHoldBroken, "the hold timer or an election opened the gate before the cut, %v into the hold", (now - n.holdStartTime).Round(time.Microsecond))
 	default:
-		n.endAttempt()
+		n.holdDuration = now - n.holdStartTime
+		n.release(now)
+	}
+	return n.takeActions()
+}
+
+// release delays VALIDATE, which sends several packets for each one of CUT, and would delay the release of members that
+// still hold (journal/barrier-scale.md).
+func (n *Node) release(now time.Duration) {
+	// The rest of a longer hold was a stall of this member, and must not delay the next attempt.
+	n.openGate(min(n.holdDuration, n.window.AcquireDuration+gracePeriod))
+	n.setTag(TagCut, 0)
+	n.step, n.deadline = stepReleased, now+min(n.holdDuration, maxValidateDelay)
+}
+
+// openGate charges at most chargedDuration to the budget. It does nothing if the gate is open.
+func (n *Node) openGate(chargedDuration time.Duration) {
+	if n.isGateClosed {
+		n.budget.addHold(n.holdStartTime, chargedDuration)
+		n.isGateClosed, n.actions = false, append(n.actions, OpenGate{IsCharged: true})
 	}
 }
 
-// fail ends the attempt on this node at once, and tells the coordinator, which ends it on the others.
-func (n *Node) fail(cause Cause, format string, arguments ...any) {
-	n.refuse(newFailure(n.id, cause, format, arguments...))
+// OnGateOpened answers an OpenGate with IsCharged.
+func (n *Node) OnGateOpened(now time.Duration) { n.budget.endHold(now) }
+
+func (n *Node) expireHold(now time.Duration) {
+	if !n.isInGracePeriod {
+		n.isInGracePeriod, n.deadline = true, now+min(gracePeriod, n.holdTimeout)
+		return
+	}
+	n.refuse(Message{IsTimeout: true, Failure: newFailure(n.id, CauseHoldBroken, "the hold timer fired after %v, before the cut", n.holdTimeout.Round(time.Microsecond))})
 }
 
-func (n *Node) refuse(failure Failure) {
-	parent := n.parent
-	n.endAttempt()
-	n.send(parent, Message{Kind: KindRefusal, Failure: failure})
+func (n *Node) startValidation(now time.Duration) {
+	n.step, n.deadline = stepValidating, now+ExportLease
+	n.actions = append(n.actions, Validate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships,
+		ChecksReads: !n.isConfirmed && !n.attempt.IsLegacy && len(n.leaderships) > 0})
 }
 
-func (n *Node) endAttempt() {
-	if n.step.isHolding() {
-		n.actions = append(n.actions, OpenGate{})
+// Validation is the result of Validate.
+type Validation struct {
+	// Errors has an error for each shard that no quorum has confirmed.
+	Errors map[base.ShardID]error
+	// DoReadsAgree is the result of Validate.ChecksReads. Without it, no follower can stand in for this member.
+	DoReadsAgree bool
+}
+
+// OnValidated answers Validate. A deposed leader pins shards that the coordinator does not expect of it, so only
+// the coordinator can tell whether a lost shard fails the attempt.
+func (n *Node) OnValidated(now time.Duration, attempt AttemptID, result Validation) []Action {
+	if !n.isAt(attempt, stepValidating) {
+		return nil
 	}
-	if n.step > stepIdle && n.step < stepValidated {
-		n.actions = append(n.actions, ResumeChanges{})
+	n.step, n.validation = stepValidated, Message{Kind: KindValidated, LogSequences: n.seenSequences, NeedsOwnConfirmation: !result.DoReadsAgree,
+		LongestHold: Measurement{Node: n.id, Duration: n.holdDuration}}
+	for _, leadership := range n.leaderships {
+		if err := result.Errors[leadership.Shard]; err == nil {
+			n.validation.Leaderships = append(n.validation.Leaderships, leadership)
+		} else if n.validation.Failure.Node == 0 {
+			n.validation.Failure = newFailure(n.id, CauseLeadershipChanged, "confirm leadership after the cut: shard %d in term %d: %v", leadership.Shard, leadership.Term, err)
+		}
 	}
-	if n.step >= stepPinning && n.step < stepExported {
-		n.actions = append(n.actions, Unpin{})
+	if attempt.IsLegacy {
+		n.confirmLegacyValidation(now)
+	} else {
+		n.respond(n.validation)
 	}
-	n.unpinState()
-	n.attemptState = attemptState{}
+	n.actions = append(n.actions, ResumeChanges{})
+	return n.takeActions()
 }

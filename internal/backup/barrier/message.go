@@ -1,8 +1,6 @@
 package barrier
 
 import (
-	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -12,41 +10,41 @@ import (
 // Kind is the type of a message.
 type Kind uint8
 
-// Requests travel from the coordinator to the members, and responses travel back.
+// Requests travel from the coordinator to the members, and responses travel back on each route of the requests.
 const (
 	// KindPrepare asks which shards the node leads.
 	KindPrepare Kind = iota + 1
-	// KindProbe assigns shards to members. It takes the path of ACQUIRE, so it opens that path's
-	// connections and measures its latency while no write is held.
+	// KindProbe takes the routes of ACQUIRE, and measures their latency while no write is held.
 	KindProbe
 	KindAcquire
-	// KindCut also releases the hold and starts VALIDATE.
+	// KindCut releases the hold and starts VALIDATE. A repetition has a Round, and also asks for KindReport.
 	KindCut
 	// KindExport starts the export, renews its lease and asks for progress.
 	KindExport
 	// KindEnd aborts the attempt, or ends it after the export.
 	KindEnd
 
-	// KindReport answers KindPrepare.
+	// KindReport, KindReady, KindHeld, KindValidated and KindProgress answer the first five requests.
 	KindReport
-	// KindReady, KindHeld and KindValidated confirm KindProbe, KindAcquire and KindCut for a whole
-	// subtree. Their size does not depend on the number of members or shards.
 	KindReady
 	KindHeld
 	KindValidated
-	// KindProgress answers KindExport.
 	KindProgress
 	// KindRefusal reports a failure.
 	KindRefusal
+	// KindBatch carries the responses of a relay's children.
+	KindBatch
 )
-
-const messageVersion = 3
 
 // Assignment is the part of a request that concerns one node.
 type Assignment struct {
 	Node base.NodeID
-	// Incarnation and Leaderships are set in KindProbe.
+	// ClockOffset, in KindProbe and KindAcquire, is the offset of the node from the coordinator.
+	ClockOffset ClockOffset
+	// Incarnation, in KindExport, is that of the pin. With 0, the node exports nothing.
+	// In KindCut it is that of the node's confirmation, or 0 if that was not in time.
 	Incarnation uint64
+	// Leaderships has the shards to export, in each KindExport until the member has answered.
 	Leaderships []Leadership
 	// PieceCount, in KindExport, is the number of this member's pieces that the coordinator has.
 	PieceCount int
@@ -56,16 +54,14 @@ type Assignment struct {
 type Message struct {
 	Kind    Kind
 	Attempt AttemptID
-	// Round numbers the repetitions of KindPrepare and KindProbe, and is echoed in their responses.
+	// Round numbers the repeated requests of an attempt, and is echoed in KindReport and KindReady.
 	Round      uint32
 	Generation base.Generation
-	// HoldTimeout is the configured value in KindProbe, and the attempt's own in KindAcquire.
+	// HoldTimeout is the configured value, in KindPrepare and KindProbe.
 	HoldTimeout time.Duration
-	// Time is the sender's monotonic time in a confirmation. In KindAcquire, it is the start of the hold
-	// window in the receiver's.
-	Time time.Duration
-	// Assignments lists the receiver and then the nodes that it relays the request to. It is empty
-	// in KindAcquire and KindCut, which follow the tree of KindProbe.
+	// Window is set in KindAcquire and KindCut.
+	Window Window
+	// Assignments lists the receiver and then the nodes that it relays the request to.
 	Assignments []Assignment
 	// ExportPlan is set in KindExport.
 	ExportPlan []byte
@@ -75,11 +71,23 @@ type Message struct {
 	// Origin is the node that a response comes from, before any relay.
 	Origin      base.NodeID
 	Incarnation uint64
+	// Time is the origin's monotonic time, in KindReport and KindReady.
+	Time time.Duration
+	// HoldDelay, in those two, is the time until the origin's budget allows a hold, which may then last for HoldAllowance.
+	HoldDelay, HoldAllowance time.Duration
+	// Leaderships has the served shards in KindReport, and the validated pins in KindValidated.
 	Leaderships []Leadership
-	// Slowest is the last member of the subtree to confirm, timed by its relay.
-	Slowest     Measurement
-	LongestHold Measurement
-	Failure     Failure
+	// LogSequences has the origin's own in KindHeld, and in KindValidated the highest that it had seen of each peer at its pin.
+	LogSequences LogSequences
+	// NeedsOwnConfirmation, in KindValidated, means that no follower can stand in for the origin.
+	NeedsOwnConfirmation bool
+	LongestHold          Measurement
+	// Slowest is the last node of a legacy relay's branch to confirm.
+	Slowest Measurement
+	// Failure is set in KindRefusal, and in KindValidated if the member has lost a pinned shard.
+	Failure Failure
+	// IsTimeout, in KindRefusal, means that the hold timer has fired.
+	IsTimeout bool
 
 	// Pieces continues the member's list of pieces at FirstPieceIndex.
 	Pieces          []Piece
@@ -89,112 +97,14 @@ type Message struct {
 	Sum *record.Checksum
 	// IsFinished means that the message has the last piece, and Sum if the attempt needs one.
 	IsFinished bool
+
+	// Responses is set in KindBatch.
+	Responses []Message
 }
+
+func (m *Message) isResponse() bool { return m.Kind >= KindReport }
 
 // IsForCoordinator reports whether receiver passes the message to its coordinator, not its Node.
 func (m *Message) IsForCoordinator(receiver base.NodeID) bool {
-	return m.Kind >= KindReport && m.Attempt.Coordinator == receiver
-}
-
-// Encode returns the wire form of the message.
-func (m *Message) Encode() []byte {
-	buffer := appendIntegers(append(make([]byte, 0, 64), messageVersion, byte(m.Kind)),
-		m.Attempt.Term, m.Attempt.Number, uint64(m.Attempt.Coordinator), encodeFlag(m.Attempt.IsRecoveryPoint), uint64(m.Round), uint64(m.Generation),
-		uint64(m.HoldTimeout), uint64(m.Time), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
-		uint64(m.LongestHold.Node), uint64(m.LongestHold.Duration), uint64(m.FirstPieceIndex),
-		uint64(m.ProcessedBytes), uint64(m.TotalBytes), encodeFlag(m.IsFinished), uint64(m.Failure.Node))
-	buffer = base.AppendBytes(base.AppendBytes(buffer, []byte(m.Failure.Cause)), []byte(m.Failure.Detail))
-	buffer = base.AppendBytes(buffer, m.ExportPlan)
-	buffer = appendIntegers(appendLeaderships(buffer, m.Leaderships), uint64(len(m.Assignments)))
-	for _, assignment := range m.Assignments {
-		buffer = appendIntegers(buffer, uint64(assignment.Node), assignment.Incarnation, uint64(assignment.PieceCount))
-		buffer = appendLeaderships(buffer, assignment.Leaderships)
-	}
-	buffer = appendIntegers(buffer, uint64(len(m.Pieces)))
-	for _, piece := range m.Pieces {
-		buffer = base.AppendBytes(appendIntegers(buffer, uint64(piece.Shard), piece.Term, uint64(piece.DeferredBytes)), piece.Descriptor)
-	}
-	return m.appendChecksumFields(buffer)
-}
-
-func encodeFlag(isSet bool) uint64 {
-	if isSet {
-		return 1
-	}
-	return 0
-}
-
-func appendIntegers(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
-func appendLeaderships(buffer []byte, leaderships []Leadership) []byte {
-	buffer = appendIntegers(buffer, uint64(len(leaderships)))
-	for _, leadership := range leaderships {
-		buffer = appendIntegers(buffer, uint64(leadership.Shard), leadership.Term, leadership.AfterIndex)
-	}
-	return buffer
-}
-
-// DecodeMessage parses the result of Encode. The piece descriptors alias data.
-func DecodeMessage(data []byte) (Message, error) {
-	decoder := base.NewDecoder(data)
-	if version := decoder.ReadUint8(); version != messageVersion {
-		return Message{}, fmt.Errorf("barrier message has version %d, expected %d: %w", version, messageVersion, base.ErrUnknownVersion)
-	}
-	readNode := func() base.NodeID { return base.NodeID(decoder.ReadUvarint()) }
-	readDuration := func() time.Duration { return time.Duration(decoder.ReadUvarint()) }
-	message := Message{
-		Kind:            Kind(decoder.ReadUint8()),
-		Attempt:         AttemptID{Term: decoder.ReadUvarint(), Number: decoder.ReadUvarint(), Coordinator: readNode(), IsRecoveryPoint: decoder.ReadUvarint() != 0},
-		Round:           uint32(decoder.ReadUvarint()),
-		Generation:      base.Generation(decoder.ReadUvarint()),
-		HoldTimeout:     readDuration(),
-		Time:            readDuration(),
-		Origin:          readNode(),
-		Incarnation:     decoder.ReadUvarint(),
-		Slowest:         Measurement{Node: readNode(), Duration: readDuration()},
-		LongestHold:     Measurement{Node: readNode(), Duration: readDuration()},
-		FirstPieceIndex: readLength(&decoder),
-		Progress:        Progress{ProcessedBytes: int64(decoder.ReadUvarint()), TotalBytes: int64(decoder.ReadUvarint())},
-		IsFinished:      decoder.ReadUvarint() != 0,
-		Failure:         Failure{Node: readNode(), Cause: Cause(decoder.ReadBytes()), Detail: string(decoder.ReadBytes())},
-		ExportPlan:      append([]byte(nil), decoder.ReadBytes()...),
-		Leaderships:     readLeaderships(&decoder),
-	}
-	for count := readLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
-		message.Assignments = append(message.Assignments, Assignment{
-			Node: readNode(), Incarnation: decoder.ReadUvarint(), PieceCount: readLength(&decoder), Leaderships: readLeaderships(&decoder),
-		})
-	}
-	for count := readLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
-		message.Pieces = append(message.Pieces, Piece{
-			Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), DeferredBytes: int64(decoder.ReadUvarint()), Descriptor: decoder.ReadBytes(),
-		})
-	}
-	message.readChecksumFields(&decoder)
-	if message.Kind < KindPrepare || message.Kind > KindRefusal || decoder.Len() != 0 {
-		decoder.Fail("barrier message")
-	}
-	return message, decoder.Err()
-}
-
-// readLength reads a number of shards or nodes. Neither can usefully exceed the slot count.
-func readLength(decoder *base.Decoder) int {
-	length := decoder.ReadUvarint()
-	if length > base.SlotCount {
-		decoder.Fail("list length")
-		return 0
-	}
-	return int(length)
-}
-
-func readLeaderships(decoder *base.Decoder) (leaderships []Leadership) {
-	for count := readLength(decoder); count > 0 && decoder.Err() == nil; count-- {
-		leaderships = append(leaderships, Leadership{Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), AfterIndex: decoder.ReadUvarint()})
-	}
-	return leaderships
+	return m.isResponse() && m.Attempt.Coordinator == receiver
 }

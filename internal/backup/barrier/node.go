@@ -1,22 +1,46 @@
 package barrier
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// Node is one server's side of the procedure. This file relays messages; member.go acts on them.
-// A node persists nothing: after a restart it has no pin and nothing to report.
+type step uint8
+
+const (
+	stepIdle step = iota
+	stepPrepared
+	stepPinning
+	// stepHolding lasts until the member hears of CUT. The gate of a member without pins is open.
+	stepHolding
+	// stepReleased lasts from the opening of the gate to the start of VALIDATE.
+	stepReleased
+	stepValidating
+	stepValidated
+	stepExporting
+	stepExported
+)
+
+// Node is one server's side of the procedure. This file starts and ends its attempts, and the files member*.go
+// have their phases. A node persists nothing: after a restart it has no pin and nothing to report.
 type Node struct {
 	id          base.NodeID
 	incarnation uint64
-	// attempt is the newest attempt seen. It is over if step is stepIdle.
+	// attempt is the newest attempt seen. It is over if step is stepIdle, and refusal then answers its requests.
 	attempt AttemptID
-	// nextHoldTime is shared with the result of NewSibling.
-	nextHoldTime *time.Duration
-	actions      []Action
+	refusal Failure
+	// parents are the nodes from which requests of attempt have come.
+	parents []base.NodeID
+	// tag is the last one that was set, or nil.
+	tag   *Tag
+	clock coordinatorClock
+	// budget is shared with the result of NewSibling.
+	budget  *holdBudget
+	relay   relay
+	actions []Action
 	attemptState
 }
 
@@ -24,23 +48,18 @@ type Node struct {
 type attemptState struct {
 	step step
 	// deadline ends the attempt on this node. While the gate is closed, it is the hold timer.
-	deadline time.Duration
-	parent   base.NodeID
-	children []base.NodeID
-	// confirmations collects from this node and its children until collectionDeadline.
-	confirmations      collection
-	collectionDeadline time.Duration
-
-	round        uint32
-	generation   base.Generation
-	leaderships  []Leadership
-	clockOffsets clockOffsets
-	// windowStartTime is not later than the start of the hold window.
-	windowStartTime time.Duration
-	// holdTimeout is the configured value until ACQUIRE, and then the duration of the hold timer.
-	holdTimeout   time.Duration
-	holdStartTime time.Duration
-	holdDuration  time.Duration
+	deadline   time.Duration
+	generation base.Generation
+	round      uint32
+	// lastResponse answers a request that arrives on a new route.
+	lastResponse *Message
+	// configuredTimeout is Plan.HoldTimeout.
+	configuredTimeout time.Duration
+	holdState
+	// leaderships has the pinned shards, then the validated ones, and then those of the export.
+	leaderships []Leadership
+	validation  Message
+	legacy      legacyRelay
 
 	pieces         []Piece
 	sentPieceCount int
@@ -52,23 +71,24 @@ type attemptState struct {
 	sum *record.Checksum
 }
 
-// NewNode returns an idle node. incarnation must differ from that of every earlier run of the same
-// server, so that duplicates of old messages cannot make a restarted member pin a second time.
+// NewNode returns an idle node. incarnation must not be 0, and must differ from that of every earlier run of the same
+// server, because tags and duplicates of old messages make a restarted member pin a second time.
 func NewNode(id base.NodeID, incarnation uint64) *Node {
-	return &Node{id: id, incarnation: incarnation, nextHoldTime: new(time.Duration)}
+	return &Node{id: id, incarnation: incarnation, budget: &holdBudget{}}
 }
 
 // GetAttempt returns the newest attempt that the node has seen.
 func (n *Node) GetAttempt() AttemptID { return n.attempt }
 
+func (n *Node) isAt(attempt AttemptID, expected step) bool {
+	return attempt == n.attempt && n.step == expected
+}
+
 // GetDeadline returns when Tick must next be called, or Never.
 func (n *Node) GetDeadline() time.Duration {
-	if n.step == stepIdle {
-		return Never
-	}
-	deadline := n.deadline
-	if n.confirmations.kind != 0 {
-		deadline = min(deadline, n.collectionDeadline)
+	deadline := n.relay.getDeadline()
+	if n.step != stepIdle {
+		deadline = min(deadline, n.deadline, n.legacy.getDeadline())
 	}
 	if n.step == stepExporting {
 		deadline = min(deadline, n.progressTime+StallTimeout)
@@ -76,137 +96,134 @@ func (n *Node) GetDeadline() time.Duration {
 	return deadline
 }
 
-// Tick handles the timers that have expired.
+// Tick handles one timer that has expired.
 func (n *Node) Tick(now time.Duration) []Action {
 	switch {
 	case now < n.GetDeadline():
-	case now >= n.deadline:
-		n.expire(now)
-	case n.step == stepExporting:
+	case now >= n.relay.getDeadline():
+		return n.relay.takeBatch()
+	case now >= n.legacy.getDeadline():
+		n.reportLegacyStraggler()
+	case now < n.deadline:
 		n.fail(CauseRepository, "the export made no progress for %v", StallTimeout)
+	case n.isGateClosed:
+		n.expireHold(now)
+	case n.step == stepReleased:
+		n.startValidation(now)
 	default:
-		waitDuration := n.collectionDeadline - n.confirmations.startTime
-		straggler := n.confirmations.findStraggler(n.id, waitDuration)
-		n.send(n.parent, Message{Kind: KindRefusal, Round: n.confirmations.round,
-			Failure: newFailure(straggler, CauseSlowMember, "no confirmation reached relay %d within %v", n.id, waitDuration)})
-		n.confirmations = collection{}
+		n.endAttempt(0)
 	}
 	return n.takeActions()
 }
 
 // Receive handles a message for which IsForCoordinator is false.
 func (n *Node) Receive(now time.Duration, from base.NodeID, message Message) []Action {
-	switch message.Kind {
-	case KindReport, KindProgress, KindRefusal:
-		n.actions = append(n.actions, Send{To: message.Attempt.Coordinator, Message: message})
-	case KindReady, KindHeld, KindValidated:
-		if message.Attempt == n.attempt {
-			if message.Kind == KindReady && n.step == stepProbed {
-				n.clockOffsets.observe(now, &message)
-			}
-			n.collect(now, message)
-		}
-	case KindAcquire, KindCut:
-		n.receiveHoldRequest(now, from, &message)
-	default:
-		if len(message.Assignments) > 0 && message.Assignments[0].Node == n.id && !n.attempt.isAfter(message.Attempt) {
-			n.receiveAssignments(now, from, &message)
+	switch {
+	case message.Attempt.IsLegacy:
+		n.receiveLegacyMessage(now, from, &message)
+	case message.Kind == KindBatch:
+	case message.isResponse():
+		return n.relay.addResponse(now, message)
+	case len(message.Assignments) > 0 && message.Assignments[0].Node == n.id:
+		n.actions = n.relay.forwardRequest(&message)
+		if n.enterAttempt(now, message.Attempt, message.Generation) {
+			n.receiveRequest(now, from, &message)
 		}
 	}
 	return n.takeActions()
 }
 
-// receiveAssignments handles the requests that name the nodes that they are relayed to.
-func (n *Node) receiveAssignments(now time.Duration, from base.NodeID, message *Message) {
-	for index := 1; index < len(message.Assignments); index++ {
-		relayed := *message
-		relayed.Assignments = message.Assignments[index : index+1]
-		n.actions = append(n.actions, Send{To: relayed.Assignments[0].Node, Message: relayed})
+// enterAttempt reports whether attempt is the newest one, and ends an earlier one.
+func (n *Node) enterAttempt(now time.Duration, attempt AttemptID, generation base.Generation) bool {
+	if attempt.isAfter(n.attempt) {
+		n.endAttempt(0)
+		n.attempt, n.parents = attempt, nil
+		n.refusal = newFailure(n.id, CauseMemberLost, "the member has restarted or has timed out of the attempt")
+		n.step, n.generation, n.deadline = stepPrepared, generation, now+prepareLease
 	}
-	if message.Attempt != n.attempt {
-		n.endAttempt()
-		n.attempt = message.Attempt
-		if message.Kind == KindPrepare {
-			n.step, n.clockOffsets = stepPrepared, clockOffsets{}
-		}
+	return attempt == n.attempt
+}
+
+func (n *Node) receiveRequest(now time.Duration, from base.NodeID, request *Message) {
+	assignment, isNewParent := &request.Assignments[0], !slices.Contains(n.parents, from)
+	if isNewParent {
+		n.parents = append(n.parents, from)
 	}
+	n.clock.update(now, n.attempt, assignment.ClockOffset)
 	switch {
-	case message.Kind == KindEnd:
-		n.endAttempt()
-	case n.step == stepIdle:
-		if message.Kind != KindPrepare {
-			n.refuseEndedAttempt(from, message.Attempt)
+	case request.Kind == KindEnd || request.Kind == KindExport && assignment.Incarnation == 0:
+		n.clearTag()
+		n.endAttempt(0)
+	case n.step == stepIdle || request.Kind == KindExport && assignment.Incarnation != n.incarnation:
+		n.sendTo(from, Message{Kind: KindRefusal, Failure: n.refusal})
+	case request.Kind == KindAcquire || request.Kind == KindCut && request.Round == 0:
+		n.observeRequest(now, request)
+	case request.Round > n.round:
+		n.round = request.Round
+		n.receiveRound(now, request)
+	case isNewParent && n.lastResponse != nil:
+		n.sendTo(from, *n.lastResponse)
+	}
+}
+
+// receiveRound handles the first copy of a request that the coordinator repeats.
+func (n *Node) receiveRound(now time.Duration, request *Message) {
+	switch request.Kind {
+	case KindPrepare, KindProbe:
+		n.prepare(now, request)
+	case KindCut:
+		n.observeRequest(now, request)
+		if n.step == stepValidated {
+			n.respond(n.validation)
+			n.actions = append(n.actions, ListLeaderships{Attempt: n.attempt, Generation: n.generation})
 		}
-	case message.Kind == KindPrepare:
-		n.prepare(now, from, message)
-	case message.Kind == KindProbe:
-		n.acceptProbe(now, from, message)
-	case message.Kind == KindExport:
-		n.acceptPoll(now, message)
+	default:
+		n.clearTag()
+		n.acceptPoll(now, request)
 	}
 }
 
-func (n *Node) receiveHoldRequest(now time.Duration, from base.NodeID, message *Message) {
-	switch {
-	case n.attempt.isAfter(message.Attempt):
-	case message.Attempt != n.attempt || n.step == stepIdle:
-		n.refuseEndedAttempt(from, message.Attempt)
-	case message.Kind == KindAcquire && n.step == stepProbed:
-		n.receiveAcquire(now, *message)
-	case message.Kind == KindCut && n.step == stepHolding:
-		for _, child := range n.children {
-			n.actions = append(n.actions, Send{To: child, Message: *message})
-		}
-		n.startCollection(now, KindValidated, 0, validateTimeout*9/10)
-		n.cut()
+// respond sends response on each route of the requests, or directly if only a tag has come.
+func (n *Node) respond(response Message) {
+	n.lastResponse = &response
+	if len(n.parents) == 0 {
+		n.sendTo(n.attempt.Coordinator, response)
+	}
+	for _, parent := range n.parents {
+		n.sendTo(parent, response)
 	}
 }
 
-func (n *Node) receiveAcquire(now time.Duration, request Message) {
-	if n.failIfHoldIsEarly(now) { // The sibling may have held since the probe.
-		return
-	}
-	n.windowStartTime = min(request.Time, now)
-	window := computeHoldWindow(n.holdTimeout)
-	n.holdTimeout = min(request.HoldTimeout, MaxHoldTimeout, n.windowStartTime+window-now)
-	if n.holdTimeout <= 0 {
-		n.fail(CauseSlowMember, "ACQUIRE arrived %v into the hold window of %v", (now - n.windowStartTime).Round(time.Microsecond), window)
-		return
-	}
-	for _, child := range n.children {
-		n.actions = append(n.actions, n.clockOffsets.addressAcquire(child, request, n.windowStartTime))
-	}
-	// The relay gives up before the hold timers fire, so that the abort names the straggler.
-	n.startCollection(now, KindHeld, 0, n.holdTimeout*4/5)
-	n.acquire(now)
+func (n *Node) sendTo(to base.NodeID, response Message) {
+	response.Attempt, response.Origin, response.Incarnation = n.attempt, n.id, n.incarnation
+	n.actions = append(n.actions, Send{To: to, Message: response})
 }
 
-func (n *Node) startCollection(now time.Duration, kind Kind, round uint32, timeout time.Duration) {
-	n.confirmations = newCollection(now, kind, round, append([]base.NodeID{n.id}, n.children...))
-	n.collectionDeadline = Never
-	if len(n.children) > 0 {
-		n.collectionDeadline = now + timeout
+// fail ends the attempt on this node at once, and tells its peers and the coordinator, which end it on the others.
+func (n *Node) fail(cause Cause, format string, arguments ...any) {
+	n.refuse(Message{Failure: newFailure(n.id, cause, format, arguments...)})
+}
+
+func (n *Node) refuse(refusal Message) {
+	refusal.Kind, n.refusal = KindRefusal, refusal.Failure
+	n.respond(refusal)
+	n.endAttempt(n.id)
+}
+
+// endAttempt leaves a tag in place, because a late leader may still need to hear of the attempt before any other batch.
+func (n *Node) endAttempt(failedNode base.NodeID) {
+	n.openGate(n.holdTimeout)
+	if n.tag != nil && n.tag.Attempt == n.attempt && n.tag.State != TagAborted {
+		n.setTag(TagAborted, failedNode)
 	}
-}
-
-// collect records a confirmation of this node or a child, and confirms for the subtree after the last.
-func (n *Node) collect(now time.Duration, confirmation Message) {
-	if !n.confirmations.add(now, &confirmation) {
-		return
+	if n.step > stepIdle && n.step < stepValidated {
+		n.actions = append(n.actions, ResumeChanges{})
 	}
-	slowest := Measurement{Node: n.confirmations.findStraggler(n.id, n.holdTimeout/2), Duration: now - n.confirmations.startTime}
-	n.send(n.parent, Message{Kind: confirmation.Kind, Round: confirmation.Round, Time: now, Slowest: slowest, LongestHold: n.confirmations.longestHold})
-	n.confirmations = collection{}
-}
-
-func (n *Node) refuseEndedAttempt(to base.NodeID, attempt AttemptID) {
-	n.actions = append(n.actions, Send{To: to, Message: Message{Kind: KindRefusal, Attempt: attempt, Origin: n.id,
-		Failure: newFailure(n.id, CauseMemberLost, "the member has restarted or has timed out of the attempt")}})
-}
-
-func (n *Node) send(to base.NodeID, message Message) {
-	message.Attempt, message.Origin = n.attempt, n.id
-	n.actions = append(n.actions, Send{To: to, Message: message})
+	if n.step >= stepPinning && n.step < stepExported {
+		n.actions = append(n.actions, Unpin{})
+	}
+	n.unpinState()
+	n.attemptState = attemptState{}
 }
 
 func (n *Node) takeActions() []Action {

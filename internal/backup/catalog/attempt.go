@@ -192,7 +192,8 @@ func (r *attemptRunner) startBarrier() {
 	r.afterIndexes = r.chains.listAfterIndexes(&r.chainExtension)
 	exportPlan, _ := json.Marshal(r.plan) // It has only strings and integers.
 	coordinator, sends := barrier.NewCoordinator(r.now.Monotonic, barrier.Plan{
-		Attempt:    barrier.AttemptID{Term: r.config.Term, Number: r.getAttempt().Number, Coordinator: r.config.Node, IsRecoveryPoint: r.point != nil, Checksum: r.cluster.Checksum},
+		Attempt: barrier.AttemptID{Term: r.config.Term, Number: r.getAttempt().Number, Coordinator: r.config.Node, IsRecoveryPoint: r.point != nil, Checksum: r.cluster.Checksum,
+			IsLegacy: !r.cluster.Version.Supports(base.FeatureStandIns)},
 		Generation: r.cluster.Generation, ShardCount: r.cluster.ShardCount, AfterIndexes: r.afterIndexes, ExportPlan: exportPlan,
 		Candidates: r.retries.orderCandidates(r.cluster.Candidates), KnownLeaders: r.cluster.KnownLeaders,
 		HoldTimeout: time.Duration(settings.HoldTimeout), ExportTimeout: time.Duration(settings.ExportTimeout), MaxFlatFanOut: settings.MaxFlatFanOut,

@@ -215,15 +215,21 @@ func (c *testCluster) executeOnNode(id base.NodeID, actions []barrier.Action) {
 			c.queue.PushBack(func() { c.deliver(id, action) })
 		case barrier.ListLeaderships:
 			next = node.OnLeadershipsListed(now, action.Attempt, []barrier.Leadership{{Shard: shard, Term: 1}})
-		case barrier.CloseGate:
+		case barrier.CloseAndPin:
 			if id == 1 && !action.Attempt.IsRecoveryPoint {
 				c.holdTimes = append(c.holdTimes, now)
 			}
-			next = node.OnGateClosed(now, action.Attempt, []uint64{1}, nil)
-		case barrier.Pin:
-			next = append(node.OnPinned(now, action.Attempt, true, nil), node.Tick(now)...)
+			next = node.OnPinned(now, action.Attempt, []barrier.Leadership{{Shard: shard, Term: 1}}, "", nil)
+		case barrier.SetTag:
+			if action.Tag != nil {
+				next = node.OnTagged(*action.Tag, nil)
+			}
+		case barrier.CheckHold:
+			next = append(node.OnHoldChecked(now, action.Attempt, true), node.Tick(now)...)
+		case barrier.OpenGate:
+			node.OnGateOpened(now)
 		case barrier.Validate:
-			next = node.OnValidated(now, action.Attempt, nil)
+			next = node.OnValidated(now, action.Attempt, barrier.Validation{})
 		case barrier.Export:
 			var err error
 			if c.exportError != nil {

@@ -82,7 +82,7 @@ func (e *Exchange) ComputeSum(pin *Pin, leaders []base.NodeID) (record.Checksum,
 	if len(leaders) != pin.shardCount {
 		return 0, fmt.Errorf("leaders has %d elements, expected %d", len(leaders), pin.shardCount)
 	}
-	states, err := pin.listStates()
+	states, err := pin.listStates(func(shard base.ShardID) bool { return leaders[shard-1] == e.Node })
 	if err != nil {
 		return 0, err
 	}

@@ -65,8 +65,12 @@ func (p *Pin) GetShardState(slot base.Slot) (*record.ShardState, error) {
 	return shard.getState()
 }
 
-func (p *Pin) listStates() (states []*record.ShardState, err error) {
+// listStates omits the shards that are not assigned to this node, such as those that it pinned as a deposed leader.
+func (p *Pin) listStates(isAssigned func(base.ShardID) bool) (states []*record.ShardState, err error) {
 	for id, shard := range p.shards {
+		if !isAssigned(id) {
+			continue
+		}
 		state, err := shard.getState()
 		if err != nil {
 			return nil, fmt.Errorf("read the votes of shard %d: %w", id, err)

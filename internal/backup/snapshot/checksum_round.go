@@ -93,7 +93,8 @@ func (c *coordinator) runRoundAttempt(ctx context.Context) (base.Generation, *ba
 	attempt := &roundAttempt{Service: c.Service, done: make(chan struct{})}
 	var firstSends []barrier.Send
 	attempt.barrier, firstSends = barrier.NewCoordinator(c.getMonotonicTime(), barrier.Plan{
-		Attempt:    barrier.AttemptID{Term: c.system.GetTerm(), Number: c.roundCount, Coordinator: c.member.id, IsRecoveryPoint: true, Checksum: barrier.ChecksumOnly},
+		Attempt: barrier.AttemptID{Term: c.system.GetTerm(), Number: c.roundCount, Coordinator: c.member.id, IsRecoveryPoint: true, Checksum: barrier.ChecksumOnly,
+			IsLegacy: !described.Version.Supports(base.FeatureStandIns)},
 		Generation: described.Generation, ShardCount: described.ShardCount, Candidates: described.Candidates, KnownLeaders: described.KnownLeaders,
 		HoldTimeout: time.Duration(settings.HoldTimeout), ExportTimeout: checksumRoundTimeout, MaxFlatFanOut: settings.MaxFlatFanOut,
 	})

@@ -9,9 +9,9 @@ import (
 // The names of this package's fault injection points. See package fault.
 const (
 	PointMemberPrepare = "snapshot.member.prepare"
-	// PointMemberAcquire is reached with the gate closed, before the confirmation.
+	// PointMemberAcquire is reached with the gate closed, before the pin and the confirmation.
 	PointMemberAcquire = "snapshot.member.acquire"
-	// PointMemberCut is reached with the gate closed, before the pin.
+	// PointMemberCut is reached on CUT by a member with pins, before it checks its hold.
 	PointMemberCut      = "snapshot.member.cut"
 	PointMemberValidate = "snapshot.member.validate"
 	// PointMemberExport is reached before the first upload, and PointMemberPack after the last pack.

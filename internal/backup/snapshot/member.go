@@ -1,8 +1,9 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
+// readCheckTimeout bounds how long a late leader waits for the reads that began before its pin.
+const readCheckTimeout = time.Second
+
 // member implements barrier.Server. ACQUIRE and CUT run to completion on the goroutine that read
 // them from the network, so a hold waits for no scheduler hand-off.
 type member struct {
@@ -31,9 +35,13 @@ type member struct {
 	timer    *time.Timer
 	isClosed bool
 
-	// pin passes to the export goroutine when that starts.
-	pin          *storage.Pin
-	cancelExport context.CancelFunc
+	// tag is nil while the member has none.
+	tag *barrier.Tag
+	// holdNumber identifies the last hold.
+	holdNumber uint64
+	// pin passes to the export goroutine when that starts. changesPin has the same changes without the state.
+	pin, changesPin *storage.Pin
+	cancelExport    context.CancelFunc
 	// clocks and dueKeys belong to the last hold.
 	clocks  kv.CutClocks
 	dueKeys *kv.DueKeyListing
@@ -44,7 +52,7 @@ type member struct {
 
 // newMembers returns one member for cuts and one for checksum rounds, so that neither ends an attempt of the other.
 func newMembers(service *Service) (cutMember, roundMember *member) {
-	node, mutex := barrier.NewNode(service.config.Member.GetID(), rand.Uint64()), new(sync.Mutex)
+	node, mutex := barrier.NewNode(service.config.Member.GetID(), rand.Uint64()|1), new(sync.Mutex)
 	return newMember(service, node, mutex), newMember(service, node.NewSibling(), mutex)
 }
 
@@ -78,47 +86,53 @@ func (m *member) SendMessage(send barrier.Send)        { m.send(send) }
 func (m *member) SuspendChanges(timeout time.Duration) { m.config.Host.SuspendChanges(timeout) }
 func (m *member) ResumeChanges()                       { m.config.Host.ResumeChanges() }
 
-func (m *member) GetServingTerm(group base.GroupID) (uint64, bool) {
-	return m.config.Host.GetServingTerm(group)
+func (m *member) ListServedShards(generation base.Generation) []barrier.Leadership {
+	isCut := m.node.GetAttempt().Checksum != barrier.ChecksumOnly
+	return barrier.ListServedShards(generation, slices.DeleteFunc(m.config.Host.ListReplicas(), func(status multiraft.ReplicaStatus) bool {
+		return !status.IsServing || isCut && m.config.IsRedoPending(status.Group) // An attempt can have started before the recovery.
+	}))
 }
 
 func (m *member) ListGroups() (groups []base.GroupID, err error) {
 	if err := m.injectFault(PointMemberPrepare); err != nil {
 		return nil, err
 	}
-	if m.node.GetAttempt().Checksum == barrier.ChecksumOnly {
-		return m.config.Host.ListStableGroups(), nil
-	}
 	if !m.node.GetAttempt().IsRecoveryPoint { // Recovery points yield to writers.
 		m.config.Pacer.GetAdmission().DrainNetwork()
 	}
-	// An attempt can have started before the recovery.
-	return slices.DeleteFunc(m.config.Host.ListStableGroups(), m.config.IsRedoPending), nil
+	return m.config.Host.ListStableGroups(), nil
 }
 
 // timedHold reports the duration of a hold when it is released.
 type timedHold struct {
+	member    *member
 	hold      *multiraft.Hold
 	startTime time.Time
 	timeout   time.Duration
 }
 
-func (h timedHold) IsUnbroken() bool { return h.hold.IsUnbroken() || !isBarrierEnabled }
+func (h timedHold) IsUnbroken() bool {
+	return h.member.injectFault(PointMemberCut) == nil && (h.hold.IsUnbroken() || !isBarrierEnabled)
+}
 
 func (h timedHold) Release() {
 	h.hold.Release()
+	h.member.config.Transport.PrioritizeBarrierLane(0)
 	holdSeconds.Observe(min(time.Since(h.startTime), h.timeout).Seconds())
 }
 
-func (m *member) CloseGate(timeout time.Duration) (barrier.Hold, error) {
-	m.clocks = m.config.Store.StartCutClocks()
+func (m *member) CloseGate(action barrier.CloseAndPin) (barrier.Hold, error) {
+	m.config.Transport.PrioritizeBarrierLane(priorityDuration)
+	m.clocks = m.config.Store.StartCutClocks(m.Service.startTime.Add(action.EarliestTime))
 	startTime := time.Now()
-	hold, err := m.config.Host.Hold(timeout)
-	if err != nil {
+	hold, err := m.config.Host.Hold(action.Timeout, action.GracePeriod)
+	if errors.Is(err, multiraft.ErrAlreadyHeld) {
+		return nil, barrier.ErrGateInUse
+	} else if err != nil {
 		return nil, err
 	}
 	window.MarkBarrier()
-	m.dueKeys = m.config.Store.StartDueKeyListing()
+	m.holdNumber, m.dueKeys = hold.GetNumber(), m.config.Store.StartDueKeyListing()
 	if !isBarrierEnabled {
 		hold.Release()
 	}
@@ -126,7 +140,7 @@ func (m *member) CloseGate(timeout time.Duration) (barrier.Hold, error) {
 		hold.Release()
 		return nil, err
 	}
-	return timedHold{hold, startTime, timeout}, nil
+	return timedHold{m, hold, startTime, action.Timeout + action.GracePeriod}, nil
 }
 
 // injectFault needs the mutex.
@@ -134,27 +148,36 @@ func (m *member) injectFault(point string) error {
 	return injectFault(m.node.GetAttempt().IsRecoveryPoint, point)
 }
 
-// PinShards pins only the changes for the export, which keeps no old version on disk, unless a shard needs a base.
+// PinShards takes both pins for the export, because only EXPORT says whether a shard needs a base.
 func (m *member) PinShards(action barrier.Pin) (err error) {
-	if err := m.injectFault(PointMemberCut); err != nil {
-		return err
-	}
+	groups := barrier.ListGroups(action.Generation, action.Leaderships)
 	if action.Attempt.Checksum != barrier.ChecksumNone {
 		err = m.pinState(action)
 	}
-	if err != nil || action.Attempt.Checksum == barrier.ChecksumOnly {
-		return err
-	}
-	groups := barrier.ListGroups(action.Generation, action.Leaderships)
-	m.pin, err = m.config.Engine.PinChanges(groups)
-	if err == nil && slices.ContainsFunc(action.Leaderships, func(leadership barrier.Leadership) bool {
-		// The first export after a restore reads the header.
-		return leadership.AfterIndex == repository.StagedIndex || needsState(m.pin, action.Generation, leadership)
-	}) {
-		m.pin.Close()
+	if err == nil && action.Attempt.Checksum != barrier.ChecksumOnly {
 		m.pin, err = m.config.Engine.Pin(groups)
 	}
+	if m.pin != nil {
+		m.changesPin, err = m.config.Engine.PinChanges(groups)
+	}
+	if err == nil && len(groups) > 0 && m.overdueTagCount.Load() > 0 {
+		return errOverdueTag
+	}
 	return err
+}
+
+// takeExportPin returns the pin of the changes, which keeps no old version on disk, unless a shard needs a base.
+func (m *member) takeExportPin(action barrier.Export) *storage.Pin {
+	taken, other := m.changesPin, m.pin
+	if slices.ContainsFunc(action.Leaderships, func(leadership barrier.Leadership) bool {
+		// The first export after a restore reads the header.
+		return leadership.AfterIndex == repository.StagedIndex || needsState(taken, action.Generation, leadership)
+	}) {
+		taken, other = other, taken
+	}
+	other.Close()
+	m.pin, m.changesPin = nil, nil
+	return taken
 }
 
 func (m *member) GetPinnedIndex(group base.GroupID) uint64 {
@@ -165,39 +188,44 @@ func (m *member) GetPinnedIndex(group base.GroupID) uint64 {
 func (m *member) GetLastIndex(group base.GroupID) uint64 { return m.config.Host.GetLastIndex(group) }
 
 func (m *member) ReleasePin() {
-	if m.pin != nil {
-		m.pin.Close()
+	for _, pin := range []*storage.Pin{m.pin, m.changesPin} {
+		if pin != nil {
+			pin.Close()
+		}
 	}
 	if m.cancelExport != nil {
 		m.cancelExport()
 	}
-	m.pin, m.cancelExport = nil, nil
+	m.pin, m.changesPin, m.cancelExport = nil, nil, nil
 }
 
-func (m *member) StartValidation(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) {
+func (m *member) StartValidation(action barrier.Validate) {
+	holdNumber := m.holdNumber
 	go func() {
-		err := m.confirmLeaderships(attempt, leaderships)
-		m.handle(func(now time.Duration) []barrier.Action { return m.node.OnValidated(now, attempt, err) })
+		result := barrier.Validation{Errors: m.confirmLeaderships(action)}
+		if action.ChecksReads {
+			ctx, cancel := context.WithTimeout(m.ctx, readCheckTimeout)
+			defer cancel()
+			result.DoReadsAgree = m.config.Store.WaitForReads(ctx, holdNumber)
+		}
+		m.handle(func(now time.Duration) []barrier.Action { return m.node.OnValidated(now, action.Attempt, result) })
 	}()
 }
 
-func (m *member) confirmLeaderships(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) error {
-	if err := injectFault(attempt.IsRecoveryPoint, PointMemberValidate); err != nil {
-		return err
-	}
+func (m *member) confirmLeaderships(action barrier.Validate) map[base.ShardID]error {
+	injected := injectFault(action.Attempt.IsRecoveryPoint, PointMemberValidate)
 	var pending sync.WaitGroup
-	pending.Add(len(leaderships))
+	pending.Add(len(action.Leaderships))
 	done := multiraft.CompleterFunc(pending.Done)
-	confirmations := make([]*multiraft.Confirmation, len(leaderships))
-	for index, leadership := range leaderships {
-		confirmations[index] = &multiraft.Confirmation{Group: leadership.Group, Term: leadership.Term, Done: done}
+	confirmations := make([]*multiraft.Confirmation, len(action.Leaderships))
+	for index, leadership := range action.Leaderships {
+		confirmations[index] = &multiraft.Confirmation{Group: base.NewGroupID(action.Generation, leadership.Shard), Term: leadership.Term, Done: done}
 	}
 	m.config.Host.Confirm(confirmations...)
 	pending.Wait()
+	errs := map[base.ShardID]error{}
 	for _, confirmation := range confirmations {
-		if confirmation.Err != nil {
-			return fmt.Errorf("shard %d in term %d: %w", confirmation.Group.Shard(), confirmation.Term, confirmation.Err)
-		}
+		errs[confirmation.Group.Shard()] = cmp.Or(injected, confirmation.Err)
 	}
-	return nil
+	return errs
 }

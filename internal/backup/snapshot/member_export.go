@@ -40,8 +40,8 @@ var errDiskFull = errors.New("the disk is filling up, and the export keeps space
 
 func (m *member) StartExport(action barrier.Export) {
 	ctx, cancel := context.WithCancel(m.ctx)
-	pin, clocks, dueKeys := m.pin, m.clocks, m.dueKeys
-	m.pin, m.cancelExport = nil, cancel
+	pin, clocks, dueKeys := m.takeExportPin(action), m.clocks, m.dueKeys
+	m.cancelExport = cancel
 	m.routines.Go(func() {
 		err := m.runExport(ctx, action, pin, clocks, dueKeys)
 		pin.Close()

@@ -60,6 +60,8 @@ type Service struct {
 	// member takes part in cuts, and roundMember in the attempts of ComputeChecksum.
 	member, roundMember *member
 	checksums           *checksum.Exchange
+	// overdueTagCount counts the tags that a member has yet to handle, although their batches have reached Raft.
+	overdueTagCount atomic.Int64
 	// round is the running attempt of ComputeChecksum, or nil. roundPermit allows one, and guards roundCount
 	// and roundFailureCount, which counts the failures of members since the last success.
 	round             atomic.Pointer[roundAttempt]
@@ -103,6 +105,7 @@ func NewService(config Config) *Service {
 	s.roundPermit, s.scrubMemory = semaphore.NewWeighted(1), config.Memory.NewChild(config.Memory.GetLimitBytes()/2)
 	s.startChecksumExchange()
 	config.Transport.Receive(transport.LaneBarrier, s.receive)
+	config.Host.HandleBarrierTags(s.receiveTags)
 	handleMethod(s, startMergeMethod, s.startMerge)
 	handleMethod(s, pollMergeMethod, s.pollMerge)
 	handleMethod(s, floorsMethod, s.listChangeFloors)
@@ -195,12 +198,16 @@ func (s *Service) receive(from base.NodeID, payload []byte) {
 		s.receiveResponse(message)
 		return
 	}
-	receiver := s.member
-	if message.Attempt.Checksum == barrier.ChecksumOnly {
-		receiver = s.roundMember
-	}
+	receiver := s.selectMember(message.Attempt)
 	s.prioritizeHold(message.Kind)
 	receiver.handle(func(now time.Duration) []barrier.Action { return receiver.node.Receive(now, from, message) })
+}
+
+func (s *Service) selectMember(attempt barrier.AttemptID) *member {
+	if attempt.Checksum == barrier.ChecksumOnly {
+		return s.roundMember
+	}
+	return s.member
 }
 
 func (s *Service) receiveResponse(message barrier.Message) {

@@ -405,7 +405,6 @@ func TestUnknownCodesAndFlagsAreNotCorruption(t *testing.T) {
 		"record kind":   replayFrame(slices.Concat(frame, []byte{200})),
 		"record flag":   replayFrame(slices.Concat(frame, []byte{byte(recordApplyState), 1, 1, 1, 1, 0x80, 1, 0})),
 		"entry type":    replayFrame(slices.Concat(frame, []byte{byte(recordEntries), 1, 1, 1, 1, 1, 1, 9, 1, 0})),
-		"batch flag":    node.Receive(2, append([]byte{0x80}, batch[1:]...)),
 		"item kind":     node.Receive(2, appendSignal(batch, signal{kind: itemKindEnd})),
 	} {
 		if !errors.Is(err, base.ErrUnknownVersion) || errors.Is(err, base.ErrCorrupt) {

@@ -62,7 +62,7 @@ func (g *gate) exit() {
 	}
 }
 
-func (g *gate) close(timeout time.Duration) (*Hold, error) {
+func (g *gate) close(timeout, gracePeriod time.Duration) (*Hold, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.hold != nil {
@@ -71,7 +71,7 @@ func (g *gate) close(timeout time.Duration) (*Hold, error) {
 	hold := &Hold{gate: g}
 	g.releaseTime.Store(&time.Time{})
 	g.pacer.SetGateClosed(true)
-	g.hold, hold.timer = hold, time.AfterFunc(timeout, hold.Release)
+	g.hold, hold.timer = hold, time.AfterFunc(timeout, func() { time.AfterFunc(gracePeriod, hold.Release) })
 	for g.commitCount > 0 && g.hold == hold {
 		g.changed.Wait()
 	}

@@ -11,7 +11,7 @@ const testHoldTimeout = 40 * time.Millisecond
 
 func mustCloseGate(t *testing.T, g *gate) *Hold {
 	t.Helper()
-	hold, err := g.close(testHoldTimeout)
+	hold, err := g.close(testHoldTimeout/2, testHoldTimeout/2)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func TestHoldWaitsForRunningCommit(t *testing.T) {
 		}
 		hold.Release()
 		g.enter()
-		if _, err := g.close(testHoldTimeout); !errors.Is(err, ErrHoldBroken) {
+		if _, err := g.close(testHoldTimeout/2, testHoldTimeout/2); !errors.Is(err, ErrHoldBroken) {
 			t.Fatalf("hold behind a stuck commit: error = %v, expected ErrHoldBroken", err)
 		}
 	})
@@ -50,7 +50,7 @@ func TestEndedHoldDoesNotAffectTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGate()
 		first := mustCloseGate(t, g)
-		if _, err := g.close(testHoldTimeout); !errors.Is(err, ErrAlreadyHeld) {
+		if _, err := g.close(testHoldTimeout/2, testHoldTimeout/2); !errors.Is(err, ErrAlreadyHeld) {
 			t.Fatalf("second hold: error = %v, expected ErrAlreadyHeld", err)
 		}
 		g.breakHold()

@@ -64,6 +64,7 @@ type Host struct {
 	shardPool, systemPool *applyPool
 	replicas              replicaTable
 	transfers             *transfer.Service
+	tags                  tagReceiver
 
 	coreMutex sync.Mutex
 	core      *Core
@@ -295,6 +296,7 @@ func completeAll(completed []Completer) {
 }
 
 func (h *Host) receiveBatch(from base.NodeID, payload []byte) {
+	h.tags.receiveTag(from, payload)
 	h.frameSpace.wait()
 	var err error
 	isFatal := false
@@ -406,9 +408,11 @@ func (h *Host) ConfirmTerm(group base.GroupID, term uint64) error {
 	return confirmation.Err
 }
 
-// Hold closes the apply gate for all shards until Release, timeout, or an election that this node
-// wins. It returns once no apply batch is being committed.
-func (h *Host) Hold(timeout time.Duration) (*Hold, error) { return h.gate.close(timeout) }
+// Hold closes the apply gate for all shards until Release, an election that this node wins, or until a timer of
+// timeout and then one of gracePeriod have fired. It returns once no apply batch is being committed.
+func (h *Host) Hold(timeout, gracePeriod time.Duration) (*Hold, error) {
+	return h.gate.close(timeout, gracePeriod)
+}
 
 // GetLastHoldTime returns the last time at which the apply gate was closed, or the zero time.
 func (h *Host) GetLastHoldTime() time.Time { return h.gate.getLastHoldTime() }

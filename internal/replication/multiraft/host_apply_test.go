@@ -70,7 +70,7 @@ func TestBlockedDiskReadsDelayNeitherOtherGroupsNorAHold(t *testing.T) {
 	}
 	c.waitUntil("more blocked reads than workers", func() bool { return int(blockedCount.Load()) > getApplyWorkerCount() })
 	write(blockedGroupCount + 1)
-	hold, err := host.Hold(time.Minute)
+	hold, err := host.Hold(time.Minute, 0)
 	must(t, err)
 	hold.Release()
 }
@@ -95,7 +95,7 @@ func TestBatchIsCommittedByTheBytesThatItProduces(t *testing.T) {
 	hosted := follower.replicas.get(testGroup)
 	must(t, hosted.pool.waitUntilIdle(hosted))
 	follower.run(func(*Core) { hosted.machine = machine })
-	hold, err := follower.Hold(time.Minute)
+	hold, err := follower.Hold(time.Minute, 0)
 	must(t, err)
 	for range entryCount {
 		c.write(1)

@@ -190,7 +190,7 @@ func TestHoldDelaysWritesButNotConfirmations(t *testing.T) {
 	c := newTestCluster(t)
 	_, leader := c.write(1)
 	host := c.nodes[leader]
-	hold, err := host.Hold(time.Minute)
+	hold, err := host.Hold(time.Minute, 0)
 	must(t, err)
 	applied, confirmed := make(chan struct{}), make(chan struct{})
 	proposal := &Proposal{Group: testGroup, Command: []byte{1}, Done: CompleterFunc(func() { close(applied) })}
@@ -275,7 +275,7 @@ func TestFollowerWithStoppedLogBoundsItsNextFrame(t *testing.T) {
 	c.waitUntil("node 1 to lead all groups", func() bool {
 		return !slices.ContainsFunc(leader.ListReplicas(), func(status ReplicaStatus) bool { return !status.IsServing })
 	})
-	hold, err := follower.Hold(time.Minute)
+	hold, err := follower.Hold(time.Minute, 0)
 	must(t, err)
 	for index := range groupCount * commandCount {
 		c.waitUntil("a write to succeed", func() bool {

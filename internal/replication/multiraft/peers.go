@@ -44,7 +44,8 @@ const (
 	// flagLastResort means that the sender should lead only where no other voter can, because it has no lease.
 	// Before base.FeatureRelief, it also means that its disk is slow.
 	flagLastResort
-	knownPeerFlags = 1<<iota - 1
+	// flagTagged means that the batch ends with a barrier tag.
+	flagTagged
 )
 
 // peer is another node with which this one exchanges batches.
@@ -94,6 +95,7 @@ type peerTable struct {
 	neighborClock neighborClock
 	// initialContacts have checked the disk before the first Flush.
 	initialContacts []base.NodeID
+	barrierTag      []byte
 
 	// resumeTime is the end of this process's last pause that outlasted peerTimeout, or 0.
 	resumeTime time.Duration
@@ -392,7 +394,7 @@ func (t *peerTable) sendBatch(p *peer) {
 	if relief := &t.core.relief; relief.sendsReports {
 		p.batch = appendDelayReport(p.batch, relief.buildReport(p, relief.state, t.core.now))
 	}
-	p.batch = t.core.Environment.Send(p.id, p.batch)
+	p.batch = t.core.Environment.Send(p.id, appendBarrierTag(p.batch, t.barrierTag))
 	if cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {
 		p.batch = nil
 	}

@@ -10,9 +10,10 @@ import (
 )
 
 // Receive handles a batch from a peer. It returns ErrOutdatedDisk or ErrDiverged if this node must
-// stop, and any other error if the rest of an unreadable batch was dropped.
+// stop, and any other error if the rest of an unreadable batch was dropped. The caller must have handled its barrier tag.
 func (c *Core) Receive(from base.NodeID, payload []byte) error {
 	c.now = c.Environment.GetElapsed()
+	_, payload = SplitBarrierTag(payload)
 	decoder := base.NewDecoder(payload)
 	header := readBatchHeader(&decoder)
 	if decoder.Err() != nil || from == c.Node {

@@ -32,7 +32,7 @@ func (h batchHeader) put(batch []byte) {
 
 func readBatchHeader(decoder *base.Decoder) batchHeader {
 	return batchHeader{
-		flags:    peerFlags(decoder.ReadFlags("batch flag", uint8(knownPeerFlags))),
+		flags:    peerFlags(decoder.ReadUint8()),
 		sequence: decoder.ReadUint64(), seenSequence: decoder.ReadUint64(), wallMillis: int64(decoder.ReadUint64()),
 	}
 }

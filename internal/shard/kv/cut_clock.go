@@ -70,8 +70,8 @@ func (c *cutClock) beginView() bool { return c != nil && !c.isFinal.Load() && c.
 type CutClocks map[base.GroupID]*cutClock
 
 // StartCutClocks must be called just before the apply gate closes for a cut. It does not block, and
-// its work ends by itself.
-func (s *Service) StartCutClocks() CutClocks {
+// its work ends by itself. A late leader calls it after the cut, so no clock passes earliestTime, which precedes the cut.
+func (s *Service) StartCutClocks(earliestTime time.Time) CutClocks {
 	clocks := CutClocks{}
 	s.shardsMutex.RLock()
 	defer s.shardsMutex.RUnlock()
@@ -81,7 +81,7 @@ func (s *Service) StartCutClocks() CutClocks {
 			continue
 		}
 		dueMillis := min(local.locks.findEarliestExpiry(), local.expiry.findEarliestMillis())
-		startMillis, nowMillis := local.publishedClockMillis.Load(), local.estimateTimeMillis()
+		startMillis, nowMillis := local.publishedClockMillis.Load(), local.estimateTimeMillis()-time.Since(earliestTime).Milliseconds()
 		if nowMillis-max(dueMillis, startMillis) <= maxCutClockLag.Milliseconds() {
 			continue
 		}

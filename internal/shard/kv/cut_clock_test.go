@@ -68,7 +68,7 @@ func TestCutClockPassesOnlyKeysThatNoClientSeesAgain(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				h, startMillis := newTestHost(t), time.Now().UnixMilli()
 				h.expect("OK OK", newSet("first", "v", FlagExpireAfter, 1000), newSet("second", "v", FlagExpireAfter, 2000))
-				if clocks := h.StartCutClocks(); len(clocks) > 0 {
+				if clocks := h.StartCutClocks(time.Now()); len(clocks) > 0 {
 					t.Errorf("a shard without overdue keys has the clocks %v", clocks)
 				}
 				stallReplication(h, 4*time.Second)
@@ -76,7 +76,7 @@ func TestCutClockPassesOnlyKeysThatNoClientSeesAgain(t *testing.T) {
 					test.beforeExpiry(h)
 				}
 				time.Sleep(3 * time.Second)
-				clocks := h.StartCutClocks()
+				clocks := h.StartCutClocks(time.Now())
 				h.isHolding.Store(true)
 				if test.afterCut != nil {
 					test.afterCut(h)
@@ -98,7 +98,7 @@ func TestUndecidedIntentOfACutDoesNotLowerItsClock(t *testing.T) {
 		stallReplication(h, 4*time.Second)
 		time.Sleep(3 * time.Second)
 		expected := time.Now().UnixMilli()
-		if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil || clockMillis != expected {
+		if clockMillis, err := h.StartCutClocks(time.Now()).WaitForTime(t.Context(), testGroup); err != nil || clockMillis != expected {
 			t.Errorf("clock of the cut = %d, %v, expected %d", clockMillis, err, expected)
 		}
 	})
@@ -121,7 +121,7 @@ func TestCutClockFailsUnlessItsTimeIsLogged(t *testing.T) {
 		h.Close()
 		h.Start(failedReplication{testReplication{h}})
 		time.Sleep(2 * time.Second)
-		if _, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); !errors.Is(err, ErrClockBehind) {
+		if _, err := h.StartCutClocks(time.Now()).WaitForTime(t.Context(), testGroup); !errors.Is(err, ErrClockBehind) {
 			t.Errorf("error = %v, expected ErrClockBehind", err)
 		}
 	})
@@ -135,7 +135,7 @@ func TestCutLeavesTheClockOfAShardThatAwaitsItsRedo(t *testing.T) {
 		h.config.IsRedoPending = func(base.GroupID) bool { return true }
 		h.Start(testReplication{h})
 		time.Sleep(2 * time.Second)
-		if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil || clockMillis != 0 {
+		if clockMillis, err := h.StartCutClocks(time.Now()).WaitForTime(t.Context(), testGroup); err != nil || clockMillis != 0 {
 			t.Errorf("clock of the cut = %d, %v, expected none", clockMillis, err)
 		}
 	})
@@ -147,7 +147,7 @@ func TestCutOfAFencedShardHasNoOverdueKey(t *testing.T) {
 		h.expect("OK", newSet("key", "v", FlagExpireAfter, 1000))
 		h.mustExecute(EncodeFenceCommand(1))
 		time.Sleep(2 * time.Second)
-		if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil || clockMillis != time.Now().UnixMilli() {
+		if clockMillis, err := h.StartCutClocks(time.Now()).WaitForTime(t.Context(), testGroup); err != nil || clockMillis != time.Now().UnixMilli() {
 			t.Errorf("clock of the cut = %d, %v, expected %d", clockMillis, err, time.Now().UnixMilli())
 		}
 	})

@@ -110,7 +110,7 @@ func TestReadAfterACutAgreesWithItOnAnOverdueKeyUnderAnIntent(t *testing.T) {
 						return isCommitted, nil
 					}))
 					time.Sleep(time.Second)
-					if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil {
+					if clockMillis, err := h.StartCutClocks(time.Now()).WaitForTime(t.Context(), testGroup); err != nil {
 						t.Fatal(err)
 					} else if lag := time.Since(time.UnixMilli(max(clockMillis, h.getShard(testGroup).publishedClockMillis.Load()))); lag > maxCutClockLag {
 						t.Errorf("the clock of the cut lags by %v, expected at most %v", lag, maxCutClockLag)

@@ -88,6 +88,11 @@ func (b barrierServer) pinState(action barrier.Pin) {
 func (b barrierServer) ReleaseStatePin() { b.member.statePin = nil }
 
 func (b barrierServer) StartSum(action barrier.ComputeSum) {
+	for index, leader := range action.Leaders {
+		if leader != b.node.id {
+			b.member.statePin.shards[index] = nil
+		}
+	}
 	_, states := b.simulation.newChecksumCut(b.member.statePin.shards)
 	b.Go(func() {
 		sum, err := record.ComputeChecksum(states, func(queries []record.ChecksumQuery) ([]record.ChecksumAnswer, error) {

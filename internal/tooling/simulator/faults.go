@@ -13,7 +13,7 @@ import (
 type point int
 
 const (
-	pointPin point = point(barrier.KindRefusal) + 1 + iota
+	pointPin point = point(barrier.KindBatch) + 1 + iota
 	pointStage
 	pointPublish
 	pointInstall

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,7 +27,7 @@ type member struct {
 }
 
 func (p *process) startMember() {
-	p.member.machine = barrier.NewNode(p.node.id, p.simulation.random.Uint64())
+	p.member.machine = barrier.NewNode(p.node.id, p.simulation.random.Uint64()|1)
 	p.member.executor = barrier.NewExecutor(p.member.machine, barrierServer{p})
 }
 
@@ -64,6 +63,16 @@ func (p *process) receiveBarrierMessage(from base.NodeID, message barrier.Messag
 	}
 }
 
+// receiveTags precedes Core.Receive, as in multiraft.Host.
+func (p *process) receiveTags(batch []byte) {
+	encoded, _ := multiraft.SplitBarrierTag(batch)
+	tags, err := barrier.DecodeTags(encoded)
+	p.simulation.fail(err)
+	for _, tag := range tags {
+		p.member.executor.Handle(func(now time.Duration) []barrier.Action { return p.member.machine.ReceiveTag(now, tag) })
+	}
+}
+
 // answerMember passes an answer to the member after the time that a local call takes.
 func (p *process) answerMember(answer func(now time.Duration) []barrier.Action) {
 	p.schedule(p.simulation.drawDuration(0, 200*time.Microsecond), func() { p.member.executor.Handle(answer) })
@@ -82,6 +91,26 @@ func (b barrierServer) StartExport(action barrier.Export) {
 
 func (b barrierServer) ListGroups() ([]base.GroupID, error) {
 	return b.core.ListStableGroups(), nil
+}
+
+func (b barrierServer) ListServedShards(generation base.Generation) []barrier.Leadership {
+	var served []multiraft.ReplicaStatus
+	for _, group := range slices.Sorted(maps.Keys(b.replicas)) {
+		if _, isServing := b.GetServingTerm(group); isServing {
+			served = append(served, b.replicas[group].status)
+		}
+	}
+	return barrier.ListServedShards(generation, served)
+}
+
+func (b barrierServer) SetTag(tag *barrier.Tag) barrier.LogSequences {
+	var encoded []byte
+	if tag != nil {
+		encoded = tag.AppendTo(nil)
+	}
+	b.core.SetBarrierTag(encoded)
+	b.hasInput = true
+	return b.core.ListLogSequences()
 }
 
 // listLeaderships returns the shards of generation that this node believes it leads.
@@ -110,8 +139,8 @@ func (h gateHold) Release() {
 	}
 }
 
-func (b barrierServer) CloseGate(timeout time.Duration) (barrier.Hold, error) {
-	b.closeGate(timeout)
+func (b barrierServer) CloseGate(action barrier.CloseAndPin) (barrier.Hold, error) {
+	b.closeGate(action.Timeout, action.GracePeriod)
 	return gateHold{b.process, b.gate.holdCount}, nil
 }
 
@@ -145,18 +174,20 @@ func (b barrierServer) ReleasePin() {
 	b.member.pinCount++
 }
 
-func (b barrierServer) StartValidation(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) {
-	remainingCount, err := len(leaderships)+1, error(nil)
+func (b barrierServer) StartValidation(action barrier.Validate) {
+	remainingCount, result := len(action.Leaderships)+1, barrier.Validation{Errors: map[base.ShardID]error{}, DoReadsAgree: action.ChecksReads}
 	finishOne := func() {
 		remainingCount--
 		if remainingCount == 0 {
-			b.answerMember(func(now time.Duration) []barrier.Action { return b.member.machine.OnValidated(now, attempt, err) })
+			b.answerMember(func(now time.Duration) []barrier.Action {
+				return b.member.machine.OnValidated(now, action.Attempt, result)
+			})
 		}
 	}
-	for _, leadership := range leaderships {
-		confirmation := &multiraft.Confirmation{Group: leadership.Group, Term: leadership.Term}
+	for _, leadership := range action.Leaderships {
+		confirmation := &multiraft.Confirmation{Group: base.NewGroupID(action.Generation, leadership.Shard), Term: leadership.Term}
 		confirmation.Done = multiraft.CompleterFunc(func() {
-			err = errors.Join(err, confirmation.Err)
+			result.Errors[leadership.Shard] = confirmation.Err
 			finishOne()
 		})
 		b.Confirm(confirmation)

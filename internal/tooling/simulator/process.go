@@ -221,6 +221,10 @@ func (p *process) GetWallTime() time.Time {
 // Send implements multiraft.Environment.
 func (p *process) Send(to base.NodeID, payload []byte) (spare []byte) {
 	p.send(to, true, func(receiver *process) {
+		receiver.receiveTags(payload)
+		if receiver.isDead {
+			return
+		}
 		err := receiver.core.Receive(p.node.id, payload)
 		if errors.Is(err, multiraft.ErrOutdatedDisk) && receiver.node.isRolledBack {
 			p.simulation.retireNode(receiver.node)

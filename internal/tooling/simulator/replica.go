@@ -190,20 +190,25 @@ type gate struct {
 	waiting   []func()
 }
 
-func (p *process) closeGate(timeout time.Duration) {
+func (p *process) closeGate(timeout, gracePeriod time.Duration) {
 	p.gate.isClosed = true
 	p.gate.holdCount++
 	hold := p.gate.holdCount
 	isHeld := func() bool { return p.gate.isClosed && p.gate.holdCount == hold }
 	p.schedule(timeout, func() {
-		if isHeld() {
-			p.BreakHold()
-		}
+		p.schedule(gracePeriod, func() {
+			if isHeld() {
+				p.BreakHold()
+			}
+		})
 	})
-	p.schedule(maxWriteDelay, func() {
-		if isHeld() {
-			p.simulation.fail(fmt.Errorf("P4: node %d has held writes for %v", p.node.id, maxWriteDelay))
-		}
+	// A process that was frozen meanwhile starts its grace period late.
+	p.schedule(maxWriteDelay-gracePeriod, func() {
+		p.schedule(gracePeriod, func() {
+			if isHeld() {
+				p.simulation.fail(fmt.Errorf("P4: node %d has held writes for %v", p.node.id, maxWriteDelay))
+			}
+		})
 	})
 }
 

@@ -1,0 +1,69 @@
+# A barrier in which followers stand in
+
+## Problem
+
+Release 0.3.1 cut only when every leader had confirmed within about 60 ms. On 400 cloud VMs at 300,000 transfers a second, 1 of 17 attempts completed, and none at the peak
+([payments-on-400-servers.md](payments-on-400-servers.md)). The store was not the cause: the barrier's datagrams alone, sent by a separate process, made the deadline in 0 of 39 rounds.
+They made it in 34 of 38 when any two servers of each replica set were enough and each had two relays.
+
+## Options
+
+Successes in 200 attempts, on 400 simulated servers with prototypes of each rule:
+
+| Stalling nodes; stalled share; stall | Every leader | Quorums chosen by speed in PREPARE | Marks from the followers' logs | Stand-ins | Stand-ins without the grace period |
+|---|---|---|---|---|---|
+| 25; 20%; 50 ms | 29 | 122 | 178 | **191** | 100 |
+| 25; 20%; 100 ms | 1 | 125 | 180 | **190** | 121 |
+| 50; 50%; 70 ms | 0 | 108 | 163 | **167** | 24 |
+
+- **Marks from the followers' logs** withhold acknowledgements, and take the highest last index of a quorum. They need no gate and survive an election, but the cut is not an instant: it has writes that were
+  in flight, so a client can write shard B after the cut and then read shard A without a write that the cut has. Waiting for the leader's last index would block reads. Rejected.
+- **Fastest quorums** have the same fault, and abort more.
+- **Stand-ins** keep the leader's applied state as the mark. Followers only replace its *confirmation*: their tagged batches make it pin before it commits or answers anything. Chosen.
+
+The prototype completed 48 of 48 attempts on 36 processes of which five were always stopped for 50 to 100 ms, against 0 of 83. On 48 loaded VMs it completed 66 of 77, against 8 of 31.
+Two stalled replicas of one shard still abort an attempt, so each node must keep few peers: with random placement the second row falls from 95% to 72%.
+
+## What differs from the prototype
+
+**A restarted follower.** It has lost its tag, so its confirmation must not count if the leader has heard it since.
+
+| Option | Verdict |
+|---|---|
+| A random incarnation in every batch; the leader keeps the last one | The prototype. A delayed batch of the old process resets it. |
+| The leader keeps all that it has heard since PREPARE | Unsafe, as the model showed: PREPARE can reach a stalled leader after the cut. |
+| The log sequence that every batch already has | Chosen. It only grows, and a process raises it before it sends any item. The follower confirms with its sequence, and the leader reports the highest that it saw before its pin. No byte is added to a batch. |
+
+**PREPARE waits for one report of every leader.** The prototype took the voters from any replica, and started without a stalled leader. But VALIDATE waits for that leader anyway, and a dead one then
+cost a hold and an abort. The wait also gives every leader's clock offset and hold budget, and the reports are a third as large. It adds the longest stall to PREPARE.
+
+**The window's end travels in the coordinator's monotonic time.** Each probe tells a member its offset, estimated from its own answers, so the error only shortens a hold. The member keeps the offset
+across attempts, because a tag can overtake the probe. The same offset caps a late leader's cut clock. The prototype used the coordinator's wall clock for that, which is wrong by hours in the simulator.
+
+**A member that hears of the hold after the window still holds for the 10 ms of grace.** The first rule made it abort. That would abort on exactly the stalls of 80 ms or more, because the queued "holding" tags precede the "cut" tags.
+The model shows the price: each such node in a transfer's path can add 10 ms to the window. Allowing the grace only after a stall of the process itself was considered and not built: a stalled tunnel or interrupt thread gives the same burst.
+
+**Two relays, in both directions.** Sending confirmations directly gives the coordinator a packet from every node, and fails on a dead link. A relay batches responses for 4 ms, or for 1 ms once three quarters have arrived. The delays are untuned.
+
+**A node without leaderships has no hold timer.** Otherwise a slow node would still abort attempts after it has passed its leaderships on.
+
+**The budget charges the time held,** at most the time until CUT plus the grace. Charging the whole window would allow one attempt a second, and charging a stalled member's whole hold would let one of 400 delay nearly every next attempt.
+
+**Both pins are taken at the hold.** Only EXPORT says whether a shard needs a base, and a tag can arrive before any assignment. Each pin takes constant time, and EXPORT closes the other.
+
+**A tagged batch waits at most 45 ms for the pin.** A stuck member would otherwise stop its node's replication, and so its reads. The pin then fails.
+
+## Clusters of version 5
+
+| Option | Verdict |
+|---|---|
+| Keep the former coordinator and member | About 1,100 lines of a second protocol |
+| Translate the messages | Chosen, in 290 lines. A report without voters is covered only by its leader, which is the former rule. |
+
+The new coordinator addresses such a cluster without relays, apart from detours around dead links. A new member still relays for a coordinator of 0.3.1.
+
+## Mistakes
+
+- The first version blamed a member whose hold timer had fired when the coordinator's links were the slow ones. The simulator's always-slow node failed on 10 of its first 2,116 seeds, because the wrong node lost its leaderships.
+  The coordinator now names itself if no node has answered it in time.
+- The cut clock first subtracted a lateness from a later reading of the time, so a stall between the two moved it past the cut. A review against the model found that. It now gets an instant.

@@ -175,7 +175,7 @@ func (c *Core) Flush() {
 		}
 	}
 	if c.relief.waitDeadline != 0 && c.now >= c.relief.waitDeadline {
-		c.relief.runStep()
+		c.relief.startMoves()
 	}
 	if c.hedgeTime != 0 && c.now >= c.hedgeTime {
 		c.hedgeQueries()

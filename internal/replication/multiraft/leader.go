@@ -70,7 +70,7 @@ func (c *Core) SuspendChanges(timeout time.Duration) {
 	c.now = c.Environment.GetElapsed()
 	if c.relief.waitDeadline != 0 && (timeout == 0 || c.now >= c.suspendedUntil) {
 		c.suspendedUntil = 0
-		c.relief.runStep()
+		c.relief.startMoves()
 	}
 	c.suspendedUntil = c.now + timeout
 }
@@ -95,6 +95,7 @@ func (l *leadership) startLeading() {
 	*l = leadership{replica: l.replica, electionTime: l.core.now, changeIndex: l.lastIndex + 1}
 	l.quorumChecks.confirmedRounds = l.quorumChecks.confirmedRounds[:0]
 	l.lag.currentVoters, l.lag.requiredIndex, l.lag.nextRequiredIndex = nil, 0, 0
+	l.core.relief.keptUpTime = 0
 	l.updateClock()
 	l.lag.checkVoters()
 	if l.group != base.SystemGroup {

@@ -16,8 +16,12 @@ const (
 	// sustainedTickCount ticks must show a delay that the arrival times of batches do not confirm. It may be that of two
 	// slow peers, which need that long to find out.
 	sustainedTickCount = 8
+	// peakDecayTickCount is the time constant of peakDelay.
+	peakDecayTickCount = 6
 	// propagationWindow is the period over which the lowest round trip to a peer is taken as that of an empty link.
 	propagationWindow = 10 * time.Second
+	// maxReportedMicros, which is 35 years, keeps sums and multiples of reported durations from overflowing.
+	maxReportedMicros = 1 << 50
 )
 
 // delaySeries is the median of the means of the last windows. A window is a tick that had samples.
@@ -63,7 +67,9 @@ func appendDelayReport(batch []byte, report delayReport) []byte {
 
 // readDelayReport decodes what follows the kind of the item.
 func readDelayReport(decoder *base.Decoder) delayReport {
-	readDuration := func() time.Duration { return time.Duration(decoder.ReadUvarint()) * time.Microsecond }
+	readDuration := func() time.Duration {
+		return time.Duration(min(decoder.ReadUvarint(), maxReportedMicros)) * time.Microsecond
+	}
 	state := reliefState(decoder.ReadUint8())
 	if state >= reliefStateEnd {
 		decoder.FailUnknown("relief state", uint64(state))
@@ -124,6 +130,10 @@ type delayMeter struct {
 	propagationStartTime time.Duration
 	// pauses has the times by which the ticks were late.
 	pauses delaySeries
+	// peakDelay is what the node reports: the decaying maximum of its delay, of single pauses and of single syncs. So a
+	// node learns of a problem that it shares with its peers before that has raised its own getDelay, and a peer
+	// that is overloaded too never looks fast by chance.
+	peakDelay time.Duration
 }
 
 // getPauseDelay returns the mean wait of a request that meets a pause, if two in a row have occurred. A node that
@@ -134,12 +144,6 @@ func (m *delayMeter) getPauseDelay() time.Duration {
 
 func (m *delayMeter) getDelay() time.Duration {
 	return max(max(m.networkDelay, m.pauses.median)+m.syncs.median, m.getPauseDelay())
-}
-
-// getReportedDelay also counts a single pause or slow sync. So a node learns that its peers have a problem too
-// before that problem has raised its own getDelay.
-func (m *delayMeter) getReportedDelay() time.Duration {
-	return max(m.getDelay(), m.pauses.means[0]/2, m.networkDelay+m.syncs.means[0])
 }
 
 // endWindow runs at each tick. That tick is late by pause.
@@ -153,6 +157,7 @@ func (m *delayMeter) endWindow(peers []*peer, now, pause time.Duration) {
 	}
 	// The fastest peer gives lowest, and the next one secondLowest.
 	var lowest, secondLowest time.Duration
+	hasFastPeer := false
 	for _, p := range peers {
 		d := &p.delay
 		if overdue := now - d.reportTime - heartbeatInterval - tickInterval; d.reportTime != 0 && overdue > 0 {
@@ -161,6 +166,7 @@ func (m *delayMeter) endWindow(peers []*peer, now, pause time.Duration) {
 		d.roundTrip.endWindow()
 		d.input.endWindow()
 		if p.isNeeded && d.roundTrip.median != 0 {
+			hasFastPeer = hasFastPeer || d.reported.state != reliefSlow
 			if lowest != 0 {
 				secondLowest = selectLowest(secondLowest, max(lowest, d.roundTrip.median))
 			}
@@ -174,8 +180,8 @@ func (m *delayMeter) endWindow(peers []*peer, now, pause time.Duration) {
 		if p.isNeeded && d.roundTrip.median == lowest {
 			d.otherRoundTrip = secondLowest
 		}
-		// The round trip to a slow peer is that peer's, and varies too much for a subtraction.
-		if p.isNeeded && d.roundTrip.median != 0 && d.reported.state != reliefSlow {
+		// The round trip to a slow peer is mostly that peer's, and varies too much for a good subtraction.
+		if p.isNeeded && d.roundTrip.median != 0 && (d.reported.state != reliefSlow || !hasFastPeer) {
 			totalShare, peerCount = totalShare+d.estimateLocalShare(), peerCount+1
 			input = selectLowest(input, d.input.median+1)
 			propagation = selectLowest(propagation, selectLowest(d.lowestRoundTrips[0], d.lowestRoundTrips[1]))
@@ -189,12 +195,16 @@ func (m *delayMeter) endWindow(peers []*peer, now, pause time.Duration) {
 	// ends, since neither would commit sooner than the other.
 	copy(m.shares[1:], m.shares[:])
 	m.shares[0] = min(lowest, max(totalShare/max(peerCount, 1), propagation))
+	if !hasFastPeer {
+		m.shares[0] = min(m.shares[0], input)
+	}
 	m.networkDelay = max(min(m.shares[0], 2*input), slices.Min(m.shares[:]))
+	m.peakDelay = max(m.peakDelay-m.peakDelay/peakDecayTickCount, m.getDelay(), pause/2, m.networkDelay+m.syncs.means[0])
 }
 
 // buildReport returns the report of a batch that is sent to p at now.
 func (m *delayMeter) buildReport(p *peer, state reliefState, now time.Duration) delayReport {
-	report := delayReport{state: state, delay: m.getReportedDelay(), otherRoundTrip: p.delay.otherRoundTrip, sendTime: now}
+	report := delayReport{state: state, delay: m.peakDelay, otherRoundTrip: p.delay.otherRoundTrip, sendTime: now}
 	if p.delay.reportTime != 0 {
 		report.echoTime = p.delay.reported.sendTime + now - p.delay.reportTime
 	}

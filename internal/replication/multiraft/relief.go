@@ -34,9 +34,9 @@ const (
 
 	// A successor has room while the delay of the leader is at least roomDelayRatio times its own.
 	roomDelayRatio = 2
-	// reliefStepInterval separates two steps of moves, so that the delays show the effect of the first.
-	reliefStepInterval = 300 * time.Millisecond
-	// maxReliefWait bounds how long SuspendChanges postpones a step.
+	// feedbackTime is how long the delays take to show the effect of a move.
+	feedbackTime = 500 * time.Millisecond
+	// maxReliefWait bounds how long SuspendChanges postpones a move.
 	maxReliefWait = 250 * time.Millisecond
 
 	// A slow node recovers after it has kept up for minRecoveryTime. That time doubles, up to maxRecoveryTime, if it
@@ -44,12 +44,16 @@ const (
 	minRecoveryTime = 5 * time.Second
 	maxRecoveryTime = 80 * time.Second
 	relapseTime     = time.Minute
+	// It then accepts a leadership from each peer after each returnStepCount-th of that time.
+	returnStepCount = 10
 	// falseAlarmTime replaces that time for a node that has lost no leadership, so that it can soon take those of others.
 	falseAlarmTime = 500 * time.Millisecond
 
 	// The load of a group is the bytes that it logs in a second, and requestLoad for each entry and quorum check.
 	requestLoad      = 100
 	loadTimeConstant = time.Second
+	// loadDecayTickCount is the time constant of reliefPolicy.peakLoad, while the node is not slow.
+	loadDecayTickCount = 50
 )
 
 // PointRelief is a fault point. While it fails, a slow node keeps its leaderships.
@@ -62,8 +66,10 @@ const (
 	reliefNone reliefState = iota
 	// reliefSlow makes the node pass its leaderships on.
 	reliefSlow
-	// reliefRecovering lasts from the end of reliefSlow until the node leads all groups that prefer it.
+	// reliefRecovering and reliefAccepting alternate from the end of reliefSlow until the node leads all groups that
+	// prefer it. Only the second one invites a leadership.
 	reliefRecovering
+	reliefAccepting
 	reliefStateEnd
 )
 
@@ -72,8 +78,9 @@ type groupLoad struct{ added, perSecond int64 }
 
 // peerRelief is what a peer has received from this node.
 type peerRelief struct {
-	// stepLoad is the load of the groups that it got in the last step.
-	stepLoad int64
+	// givenLoad is the load of the groups that it has got since giveTime. plannedLoad includes the moves being planned.
+	givenLoad, plannedLoad int64
+	giveTime               time.Duration
 	// nextReturnTime paces the return of its own groups while it recovers.
 	nextReturnTime time.Duration
 }
@@ -82,22 +89,25 @@ type peerRelief struct {
 type reliefPolicy struct {
 	core *Core
 	delayMeter
+	tickTime time.Duration
 	// state began at stateTime. isSlow mirrors it for readers without a lock.
 	state     reliefState
 	stateTime time.Duration
 	isSlow    atomic.Bool
-	// The node was last not late at timelyTime, and last did not keep up at laggingTime.
-	timelyTime, laggingTime time.Duration
-	lateTickCount           int
+	// keptUpTime is how much longer the node has kept up than not, since it was last late or won a leadership.
+	keptUpTime time.Duration
+	// The node has been late for lateTickCount ticks, since timelyTime.
+	timelyTime    time.Duration
+	lateTickCount int
 	// recoveryTime is how long it must keep up. Its last recovery was at recoveredTime, or 0.
 	recoveryTime, recoveredTime time.Duration
 
-	// ledLoad was measured at loadTime. peakLoad is its maximum since the node became slow.
-	ledLoad, peakLoad int64
-	loadTime          time.Duration
-	// stepTime is that of the last step that moved a shard.
-	stepTime time.Duration
-	// waitDeadline is when a step stops waiting for SuspendChanges, or 0 if none waits.
+	// peakLoad is the recent maximum of the load of the shards that the node leads. The load that a slow
+	// node still serves understates what it is offered.
+	peakLoad int64
+	// moveTime is when the node last passed a leadership on.
+	moveTime time.Duration
+	// waitDeadline is when the moves stop waiting for SuspendChanges, or 0 if none waits.
 	waitDeadline time.Duration
 }
 
@@ -132,31 +142,35 @@ func (r *reliefPolicy) isNodeSlow(id base.ReplicaID) bool {
 // tick runs before the ticks of the replicas.
 func (r *reliefPolicy) tick() {
 	r.endWindow(r.core.orderedPeers, r.core.now, r.core.now-cmp.Or(r.core.nextTickTime, r.core.now))
-	r.updateLoads()
-	r.updateState()
+	elapsed := r.core.now - r.tickTime
+	r.tickTime = r.core.now
+	r.updateLoads(elapsed)
+	r.updateState(elapsed)
 	nodeDelaySeconds.Set(r.getDelay().Seconds())
-	if r.state == reliefSlow && r.core.isExpired(r.stepTime, reliefStepInterval) {
-		r.runStep()
+	if r.state == reliefSlow {
+		r.startMoves()
 	}
 }
 
-func (r *reliefPolicy) updateLoads() {
-	elapsed := r.core.now - r.loadTime
-	r.loadTime, r.ledLoad = r.core.now, 0
+func (r *reliefPolicy) updateLoads(elapsed time.Duration) {
+	var ledLoad int64
 	for _, replica := range r.core.ordered {
 		load := &replica.load
 		*load = groupLoad{perSecond: int64((float64(load.perSecond)*loadTimeConstant.Seconds() + float64(load.added)) / (loadTimeConstant + elapsed).Seconds())}
 		if replica.isLeader() && replica.group != base.SystemGroup {
-			r.ledLoad += replica.getLoad()
+			ledLoad += replica.getLoad()
 		}
 	}
-	r.peakLoad = max(r.peakLoad, r.ledLoad)
+	if r.state != reliefSlow {
+		r.peakLoad -= r.peakLoad / loadDecayTickCount
+	}
+	r.peakLoad = max(r.peakLoad, ledLoad)
 }
 
 // getLoad is never 0, so that idle groups are spread too.
 func (r *replica) getLoad() int64 { return r.load.perSecond + 1 }
 
-func (r *reliefPolicy) updateState() {
+func (r *reliefPolicy) updateState(elapsed time.Duration) {
 	c, delay := r.core, r.getDelay()
 	reference := delay
 	for _, p := range c.orderedPeers {
@@ -168,30 +182,39 @@ func (r *reliefPolicy) updateState() {
 	if r.lateTickCount++; delay < slowDelay {
 		r.timelyTime, r.lateTickCount = c.now, 0
 	}
-	if !keepsUp(delay, reference) {
-		r.laggingTime = c.now
+	switch {
+	case r.lateTickCount > 0:
+		r.keptUpTime = 0
+	case keepsUp(delay, reference):
+		r.keptUpTime += elapsed
+	default:
+		r.keptUpTime = max(r.keptUpTime-elapsed, 0)
 	}
 	// Round trips rise on both sides of a link at once, so the second tick gives the reports of the peers time to arrive.
-	isLate := r.lateTickCount >= 2 || r.getPauseDelay() >= slowDelay
+	isLate := r.lateTickCount >= 2 || r.getPauseDelay() >= 2*slowDelay
 	switch {
-	case r.state != reliefSlow && isLate && (r.ledLoad >= minUrgentLoad || c.isExpired(r.timelyTime, idleSlowTime)):
+	case r.state != reliefSlow && isLate && (r.peakLoad >= minUrgentLoad || c.isExpired(r.timelyTime, idleSlowTime)):
 		r.recoveryTime = min(2*r.recoveryTime, maxRecoveryTime)
 		if r.recoveredTime == 0 || c.isExpired(r.recoveredTime, relapseTime) {
 			r.recoveryTime = minRecoveryTime
 		}
-		r.peakLoad = r.ledLoad
 		r.setState(reliefSlow)
 		c.Logger.Warn("this node is much slower than a peer, so it passes its leaderships on",
 			"network_delay", r.networkDelay, "sync_duration", r.syncs.median, "pause_delay", r.getPauseDelay(), "peer_delay", reference, "recovery_time", r.recoveryTime)
-	case r.state == reliefSlow && c.isExpired(r.laggingTime, falseAlarmTime) && r.stepTime < r.stateTime && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
+	case r.state == reliefSlow && r.keptUpTime >= falseAlarmTime && r.moveTime < r.stateTime && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
 		c.Logger.Info("this node keeps up again, and has kept its leaderships", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
 		r.setState(reliefNone)
-	case r.state == reliefSlow && c.isExpired(r.laggingTime, r.recoveryTime):
+	case r.state == reliefSlow && r.keptUpTime >= r.recoveryTime:
 		r.recoveredTime = c.now
 		c.Logger.Info("this node keeps up again, so its leaderships return", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
 		r.setState(reliefRecovering)
-	case r.state == reliefRecovering && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
+	case r.state == reliefNone || r.state == reliefSlow:
+	case !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
 		r.setState(reliefNone)
+	case keepsUp(delay, reference) && r.keptUpTime >= r.recoveryTime/returnStepCount:
+		r.state = reliefAccepting
+	default:
+		r.state = reliefRecovering
 	}
 }
 
@@ -213,8 +236,8 @@ type reliefMove struct {
 	successor base.ReplicaID
 }
 
-// runStep starts the moves that the successors have room for, unless they should wait for a barrier.
-func (r *reliefPolicy) runStep() {
+// startMoves starts the moves that the successors have room for, unless they should wait for a barrier.
+func (r *reliefPolicy) startMoves() {
 	c, moves := r.core, r.planMoves()
 	if len(moves) == 0 || fault.Inject(PointRelief) != nil {
 		r.waitDeadline = 0
@@ -223,7 +246,13 @@ func (r *reliefPolicy) runStep() {
 	if r.waitDeadline = cmp.Or(r.waitDeadline, c.now+maxReliefWait); c.now < min(c.suspendedUntil, r.waitDeadline) {
 		return
 	}
-	r.stepTime, r.waitDeadline = c.now, 0
+	r.moveTime, r.waitDeadline = c.now, 0
+	for _, p := range c.orderedPeers {
+		if p.relief.givenLoad == 0 {
+			p.relief.giveTime = c.now
+		}
+		p.relief.givenLoad = p.relief.plannedLoad
+	}
 	for _, move := range moves {
 		c.Logger.Info("passing a leadership on, because this node is slow", "group", move.group, "successor", move.successor.Node(),
 			"load", move.load.perSecond, "delay", r.getDelay(), "successor_delay", r.getPeerDelay(c.getPeer(move.successor.Node())))
@@ -242,12 +271,15 @@ func (l *leadership) transferAtOnce(successor base.ReplicaID) {
 	}
 }
 
-// planMoves gives each successor at most half of the load that this node had. A group with more than that goes last and
+// planMoves gives each successor at most half of the load that this node had, in each feedbackTime. A group with more than that goes last and
 // alone: if it is what overloads this node, the departure of the others may be enough, and it would overload any successor.
 func (r *reliefPolicy) planMoves() (moves []reliefMove) {
 	c := r.core
 	for _, p := range c.orderedPeers {
-		p.relief.stepLoad = 0
+		if c.isExpired(p.relief.giveTime, feedbackTime) {
+			p.relief.givenLoad = 0
+		}
+		p.relief.plannedLoad = p.relief.givenLoad
 	}
 	var hottest *replica
 	for _, replica := range c.ordered {
@@ -255,7 +287,7 @@ func (r *reliefPolicy) planMoves() (moves []reliefMove) {
 		case !replica.isLeader() || !replica.leadership.canTransfer():
 		case replica.group == base.SystemGroup:
 			isDue := c.isExpired(r.stateTime, coordinatorSlowDiskTime) || c.isExpired(r.stateTime, coordinatorSlowTime) && 3*r.syncs.median < 2*r.getDelay()
-			isDue = isDue && r.timelyTime != c.now && c.isExpired(replica.leadership.electionTime, coordinatorSlowTime)
+			isDue = isDue && r.lateTickCount > 0 && c.isExpired(replica.leadership.electionTime, coordinatorSlowTime)
 			if successor := r.findFastestSuccessor(replica); isDue && successor != 0 {
 				moves = append(moves, reliefMove{replica, successor})
 			}
@@ -267,7 +299,7 @@ func (r *reliefPolicy) planMoves() (moves []reliefMove) {
 			}
 		}
 	}
-	if hottest != nil && len(moves) == 0 {
+	if hottest != nil && len(moves) == 0 && c.isExpired(r.moveTime, feedbackTime) {
 		if successor := r.findFastestSuccessor(hottest); successor != 0 {
 			moves = append(moves, reliefMove{hottest, successor})
 		}
@@ -311,13 +343,13 @@ func (r *reliefPolicy) findFastestSuccessor(leader *replica) base.ReplicaID {
 	})
 }
 
-// reserveSuccessor adds the group of leader to the step of a successor, and returns that, or 0.
+// reserveSuccessor adds the group of leader to the plannedLoad of a successor, and returns that, or 0.
 func (r *reliefPolicy) reserveSuccessor(leader *replica) base.ReplicaID {
 	for _, id := range r.listSuccessors(leader) {
-		// A node that recovers may look fast only because it leads little. It takes one group in a step.
+		// A node that recovers may look fast only because it leads little. It takes one group at a time.
 		p := r.core.getPeer(id.Node())
-		if p.relief.stepLoad == 0 || p.delay.reported.state == reliefNone && 2*p.relief.stepLoad < r.peakLoad {
-			p.relief.stepLoad += leader.getLoad()
+		if p.relief.plannedLoad == 0 || p.delay.reported.state == reliefNone && 2*p.relief.plannedLoad < r.peakLoad {
+			p.relief.plannedLoad += leader.getLoad()
 			return id
 		}
 	}
@@ -327,13 +359,10 @@ func (r *reliefPolicy) reserveSuccessor(leader *replica) base.ReplicaID {
 // admitReturn reports whether a group may now pass to its preferred leader, and counts it if so.
 func (r *reliefPolicy) admitReturn(group base.GroupID, preferred base.ReplicaID) bool {
 	c, p := r.core, r.core.getPeer(preferred.Node())
-	if state := p.delay.reported.state; state != reliefRecovering {
+	if state := p.delay.reported.state; state != reliefAccepting || c.now < p.relief.nextReturnTime {
 		return state == reliefNone
 	}
-	if c.now < p.relief.nextReturnTime || !keepsUp(p.delay.reported.delay, r.getDelay()) {
-		return false
-	}
-	p.relief.nextReturnTime = c.now + reliefStepInterval
+	p.relief.nextReturnTime = c.now + feedbackTime
 	c.Logger.Info("returning a leadership to a node that was slow", "group", group, "successor", p.id, "delay", r.getDelay(), "successor_delay", p.delay.reported.delay)
 	transfersBack.Inc()
 	return true

@@ -46,7 +46,7 @@ func (m *Member) beginTerm(term *system.Coordinator) error {
 	m.coordinator.Store(c)
 	m.Logger.Info("became the coordinator", "term", term.GetTerm())
 	m.Routines.Go(c.controller.ManagePlacement)
-	m.Routines.Go(c.WatchSlowNodes)
+	m.Routines.Go(c.ExpireBlameMarks)
 	go c.ClaimIncarnations()
 	go c.MaintainFence()
 	for _, task := range m.coordinatorTasks {

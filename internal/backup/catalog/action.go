@@ -96,8 +96,8 @@ type ListLegacySnapshots struct {
 	LatestID string
 }
 
-// MarkSlow moves all leaderships away from Node, or if that is 0, from the nodes that always answer late, for at least Duration.
-type MarkSlow struct {
+// MarkBlamed moves all leaderships away from Node for at least Duration.
+type MarkBlamed struct {
 	Node     base.NodeID
 	Duration time.Duration
 }
@@ -126,7 +126,7 @@ func (Reclaim) isAction()             {}
 func (FindExpired) isAction()         {}
 func (Collect) isAction()             {}
 func (ListLegacySnapshots) isAction() {}
-func (MarkSlow) isAction()            {}
+func (MarkBlamed) isAction()          {}
 func (ReportAttempt) isAction()       {}
 func (ReportRequest) isAction()       {}
 func (ReportFork) isAction()          {}

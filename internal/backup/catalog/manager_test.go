@@ -138,11 +138,11 @@ func TestRetriesAreSpacedAndMarkTheSlowMember(t *testing.T) {
 	c := newTestCluster(t)
 	c.intercept = dropMessages(barrier.KindAcquire, 4)
 	c.run(c.manager.Submit(c.now, "request", 0))
-	for len(listActions[MarkSlow](c)) == 0 && c.now.Monotonic < time.Minute {
+	for len(listActions[MarkBlamed](c)) == 0 && c.now.Monotonic < time.Minute {
 		c.runFor(100 * time.Millisecond)
 	}
-	if marks := listActions[MarkSlow](c); len(marks) != 1 || marks[0].Node != 4 || len(c.holdTimes) != slowBlameCount {
-		t.Fatalf("marks = %v after %d holds, expected node 4 after %d", marks, len(c.holdTimes), slowBlameCount)
+	if marks := listActions[MarkBlamed](c); len(marks) != 1 || marks[0].Node != 4 || len(c.holdTimes) != markBlameCount {
+		t.Fatalf("marks = %v after %d holds, expected node 4 after %d", marks, len(c.holdTimes), markBlameCount)
 	}
 	c.runFor(10 * time.Minute)
 	gaps := map[time.Duration]bool{}
@@ -158,16 +158,15 @@ func TestRetriesAreSpacedAndMarkTheSlowMember(t *testing.T) {
 	}
 }
 
-func TestAbortsThatNameDifferentMembersStartASearchForSlowNodes(t *testing.T) {
+func TestAbortsThatNameDifferentMembersMarkNone(t *testing.T) {
 	c := newTestCluster(t)
-	for index := range searchDelayCount {
+	for index := range 5 {
 		c.intercept = dropMessages(barrier.KindAcquire, base.NodeID(2+index%4))
 		c.run(c.manager.Submit(c.now, fmt.Sprint(index), 1))
 		c.runFor(time.Minute)
 	}
-	expected := []MarkSlow{{Duration: delayMarkDuration}}
-	if marks := listActions[MarkSlow](c); !slices.Equal(marks, expected) {
-		t.Errorf("marks = %v, expected %v", marks, expected)
+	if marks := listActions[MarkBlamed](c); len(marks) != 0 {
+		t.Errorf("marks = %v, expected none", marks)
 	}
 }
 

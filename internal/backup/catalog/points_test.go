@@ -59,11 +59,11 @@ func TestFailingPointsHoldWritesTwiceAPeriod(t *testing.T) {
 	c := newDefaultCluster(t, overwrites)
 	c.intercept = dropMessages(barrier.KindAcquire, 4)
 	c.runFor(14 * time.Second)
-	if marks := listActions[MarkSlow](c); c.stored.LastNumber != 4 || len(marks) != 0 {
+	if marks := listActions[MarkBlamed](c); c.stored.LastNumber != 4 || len(marks) != 0 {
 		t.Fatalf("%d attempts and marks %v in two periods, expected 4 and none", c.stored.LastNumber, marks)
 	}
 	c.runFor(5 * time.Second)
-	if marks := listActions[MarkSlow](c); len(marks) != 1 || marks[0].Node != 4 {
+	if marks := listActions[MarkBlamed](c); len(marks) != 1 || marks[0].Node != 4 {
 		t.Errorf("marks = %v after three periods, expected node 4", marks)
 	}
 }
@@ -123,7 +123,7 @@ func TestMemberThatCannotUploadLosesItsLeaderships(t *testing.T) {
 	c := newDefaultCluster(t, overwrites)
 	c.exportError = failExportOn(5)
 	c.runFor(20 * time.Second)
-	if marks := listActions[MarkSlow](c); len(marks) != 1 || marks[0].Node != 5 {
+	if marks := listActions[MarkBlamed](c); len(marks) != 1 || marks[0].Node != 5 {
 		t.Errorf("marks = %v, expected node 5", marks)
 	}
 }

@@ -14,20 +14,18 @@ const (
 	maxBackoff     = 2 * time.Second
 	// holdIntervalMargin covers differences in clock rate and a late ACQUIRE of an aborted attempt.
 	holdIntervalMargin = 10 * time.Millisecond
-	// slowBlameCount is the number of aborts, with no successful cut between them, that mark a member slow.
-	slowBlameCount = 3
-	// searchDelayCount is the number of aborts for a delay, of any members, that start a search for slow nodes.
-	searchDelayCount = 5
-	// delayMarkDuration is short, because a mark adds to the load of the member's followers, and lasts
-	// anyway while the member answers late. slowMarkDuration is for the causes that only an export tests.
-	delayMarkDuration = 10 * time.Second
-	slowMarkDuration  = 10 * time.Minute
+	// markBlameCount is the number of aborts, with no successful cut between them, that mark a member.
+	markBlameCount = 3
+	// delayMarkDuration is short, because a mark adds to the load of the member's followers.
+	// exportMarkDuration is for the causes that only an export tests.
+	delayMarkDuration  = 10 * time.Second
+	exportMarkDuration = 10 * time.Minute
 )
 
-// slowMarkDurations holds MarkSlow.Duration for each cause that a member is blamed for.
-var slowMarkDurations = map[barrier.Cause]time.Duration{
+// markDurations holds MarkBlamed.Duration for each cause that a member is blamed for.
+var markDurations = map[barrier.Cause]time.Duration{
 	barrier.CauseSlowMember: delayMarkDuration, barrier.CauseHoldBroken: delayMarkDuration, barrier.CauseMemberLost: delayMarkDuration,
-	barrier.CauseStorage: slowMarkDuration, barrier.CauseRepository: slowMarkDuration,
+	barrier.CauseStorage: exportMarkDuration, barrier.CauseRepository: exportMarkDuration,
 }
 
 // retryPolicy delays the next attempt after a failure, and finds the members at fault.
@@ -41,8 +39,6 @@ type retryPolicy struct {
 	// exportFailureCount is the number of exports in a row that have failed on exportFailureNode.
 	exportFailureNode  base.NodeID
 	exportFailureCount int
-	// delayCount is the number of aborts for a delay since the last attempt that was not aborted.
-	delayCount int
 }
 
 // planNextStart applies the jittered backoff, and keeps members from being asked to hold twice
@@ -55,9 +51,6 @@ func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
 		}
 		r.nextStartTime = lastHoldStart + barrier.MinHoldInterval + holdIntervalMargin
 	}
-	if !attempt.State.NeedsRetry() {
-		r.delayCount = 0
-	}
 	if attempt.State.HasCut() || r.catalog.countPendingRequests() == 0 {
 		r.backoff = 0
 		return
@@ -67,10 +60,9 @@ func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
 	r.nextStartTime = max(r.nextStartTime, r.now.Monotonic) + r.backoff/2 + time.Duration(r.random.Int64N(int64(r.backoff)))
 }
 
-// blameMember marks a member slow after repeated aborts. An abort names only one of many slow members,
-// so repeated aborts that name different ones start a search for all of them.
+// blameMember marks a member after repeated aborts.
 func (r *retryPolicy) blameMember(failure barrier.Failure, phase barrier.Phase) {
-	duration, isBlamable := slowMarkDurations[failure.Cause]
+	duration, isBlamable := markDurations[failure.Cause]
 	if failure.Node == 0 || !isBlamable || len(r.cluster.Candidates) < 2 {
 		return
 	}
@@ -82,16 +74,9 @@ func (r *retryPolicy) blameMember(failure barrier.Failure, phase barrier.Phase) 
 		}
 		r.exportFailureCount++
 	}
-	if max(len(r.blames)-len(others), r.exportFailureCount) >= slowBlameCount {
+	if max(len(r.blames)-len(others), r.exportFailureCount) >= markBlameCount {
 		r.blames, r.exportFailureCount = others, 0
-		r.actions = append(r.actions, MarkSlow{Node: failure.Node, Duration: duration})
-	}
-	if duration != delayMarkDuration {
-		return
-	}
-	r.delayCount++
-	if r.delayCount%searchDelayCount == 0 {
-		r.actions = append(r.actions, MarkSlow{Duration: duration})
+		r.actions = append(r.actions, MarkBlamed{Node: failure.Node, Duration: duration})
 	}
 }
 

@@ -147,7 +147,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	}
 	var down []base.NodeID
 	for _, node := range topology.Nodes {
-		if node.IsDown || node.IsSlow || c.system.IsSlow(node.ID) {
+		if node.IsDown || node.IsBlamed || c.system.IsSlow(node.ID) {
 			down = append(down, node.ID)
 		} else {
 			description.Candidates = append(description.Candidates, node.ID)
@@ -232,8 +232,8 @@ func (c *coordinator) execute(action catalog.Action) {
 		c.answer(func(now catalog.Clock) []catalog.Action {
 			return c.manager.OnLegacySnapshotsListed(now, snapshots, err)
 		})
-	case catalog.MarkSlow:
-		c.logFailure("cannot mark a node as slow", c.system.SetSlow(action.Node, action.Duration))
+	case catalog.MarkBlamed:
+		c.logFailure("cannot mark a node that fails snapshots", c.system.MarkBlamed(action.Node, action.Duration))
 	case catalog.ReportAttempt:
 		reportAttempt(c.config.Logger, &action)
 	case catalog.ReportRequest:

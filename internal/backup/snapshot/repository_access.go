@@ -55,7 +55,7 @@ func (c *coordinator) watchRepositoryAccess() {
 		others := slices.DeleteFunc(c.system.GetTopology().GetShard(base.SystemGroup.Shard()).ListNodes(), func(node base.NodeID) bool { return node == c.member.id })
 		if !hasAccess(c.member.id) && slices.ContainsFunc(others, hasAccess) && !hasAccess(c.member.id) {
 			c.config.Logger.Warn("this node cannot use the repository and another can, so it gives up its leaderships", "error", statementErr)
-			c.logFailure("cannot mark a node as slow", c.system.SetSlow(c.member.id, accessMarkDuration))
+			c.logFailure("cannot mark a node that fails snapshots", c.system.MarkBlamed(c.member.id, accessMarkDuration))
 		}
 	}
 }

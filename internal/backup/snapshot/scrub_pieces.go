@@ -177,7 +177,7 @@ func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pi
 	}
 	checker.idleNodes <- c.member.id
 	for _, node := range nodes {
-		if !node.IsDown && node.ID != c.member.id && (!isUrgent || !node.IsSlow) {
+		if !node.IsDown && node.ID != c.member.id && (!isUrgent || !node.IsBlamed) {
 			checker.idleNodes <- node.ID
 		}
 	}

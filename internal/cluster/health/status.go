@@ -165,7 +165,7 @@ func (m *Monitor) GetStatus() Status {
 	for index, node := range current.Nodes {
 		status.Nodes[index] = NodeStatus{
 			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
-			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: observed.SlowNodes[node.ID] || node.IsSlow, IsPartitioned: node.IsPartitioned,
+			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: observed.SlowNodes[node.ID] || node.IsBlamed, IsPartitioned: node.IsPartitioned,
 			SchedulerDelayMicros: observed.SchedulerDelays[node.ID].Microseconds(),
 			DiskFreeBytes:        observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID], NodeUsage: observed.NodeUsage[node.ID],
 		}

@@ -20,7 +20,7 @@ func TestFenceExcludesANodeUntilItRegistersAgain(t *testing.T) {
 		update   func(*topology.Node)
 		expected bool
 	}{
-		{"slow mark", func(node *topology.Node) { node.IsSlow = true }, true},
+		{"blame mark", func(node *topology.Node) { node.IsBlamed = true }, true},
 		{"registration", func(node *topology.Node) { node.IsDown, node.FailureTimeMillis = false, 0 }, false},
 		{"later failure", func(node *topology.Node) { node.IsDown, node.FailureTimeMillis = true, 2000 }, false},
 	} {

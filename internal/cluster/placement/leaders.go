@@ -52,7 +52,7 @@ func ListExcludedLeaders(current *topology.Topology, id base.ShardID, self base.
 		}
 	}
 	// A node that the topology has as down runs this, so it is not.
-	if node := current.GetNode(self); node == nil || node.Mode != topology.ModeActive || node.IsSlow || node.IsPartitioned || node.IsFaulty || isStalling(self) {
+	if node := current.GetNode(self); node == nil || node.Mode != topology.ModeActive || node.IsBlamed || node.IsPartitioned || node.IsFaulty || isStalling(self) {
 		excluded = append(excluded, self)
 	}
 	return excluded

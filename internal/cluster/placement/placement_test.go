@@ -137,7 +137,7 @@ func TestSystemGroupGrowsWithTheCluster(t *testing.T) {
 
 func TestExcludedLeaderChoosesAnEligibleReplica(t *testing.T) {
 	m := newModel(t, 3, 0, 30, 3)
-	m.updateNode(1, func(node *topology.Node) { node.IsSlow = true })
+	m.updateNode(1, func(node *topology.Node) { node.IsBlamed = true })
 	counts := make(map[base.NodeID]int)
 	for id, shard := range m.current.Shards {
 		if shard.PreferredLeader == 1 {

@@ -80,7 +80,7 @@ func BuildTarget(current *topology.Topology, group base.GroupID, node base.NodeI
 	// A node that is being drained stops leading at once, and then sends its state without delaying a client.
 	for _, replica := range shard.Departing {
 		source := current.GetNode(replica.Node())
-		canSend := source.IsWorking() && !source.IsSlow && !source.IsPartitioned
+		canSend := source.IsWorking() && !source.IsBlamed && !source.IsPartitioned
 		if canSend && source.Mode != topology.ModeActive {
 			target.StateSource = replica
 		}

@@ -205,7 +205,7 @@ func readNodeIDs(decoder *deltaDecoder) (ids []base.NodeID) {
 // listFlags returns the flags of the node in encoding order. The last one is read and dropped: releases up to 0.3.1 set it
 // for a node that was short of CPU time.
 func (n *Node) listFlags() []*bool {
-	return []*bool{&n.IsDown, &n.IsSlow, &n.IsFaulty, &n.IsPartitioned, new(false)}
+	return []*bool{&n.IsDown, &n.IsBlamed, &n.IsFaulty, &n.IsPartitioned, new(false)}
 }
 
 // listStrings returns the text fields of the node in encoding order.

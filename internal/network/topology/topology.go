@@ -77,14 +77,14 @@ type Node struct {
 	// DisplacementTimeMillis is the coordinator's wall time at which the node, with an empty data
 	// directory, took the address of another one. It is 0 once the other's disk is unlikely to return.
 	DisplacementTimeMillis int64
-	// IsSlow is set while the node is excluded from leadership because it delays snapshots.
-	IsSlow bool
+	// IsBlamed is set while the node is excluded from leadership because it keeps failing snapshots.
+	IsBlamed bool
 	// Version is the topology version that last changed this entry.
 	Version uint64
 }
 
 // CanLead reports whether leadership may be given to the node. A nil node cannot lead.
-func (n *Node) CanLead() bool { return n.CanStore() && !n.IsSlow && !n.IsPartitioned }
+func (n *Node) CanLead() bool { return n.CanStore() && !n.IsBlamed && !n.IsPartitioned }
 
 // CanStore reports whether replicas may be given to the node. A nil node cannot store.
 func (n *Node) CanStore() bool { return n.IsWorking() && n.Mode == ModeActive }

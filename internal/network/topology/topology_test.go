@@ -36,7 +36,7 @@ func editRandomly(current *Topology, random *rand.Rand) *Topology {
 	case 0:
 		editor.AddNode(Endpoint{Token: fmt.Sprint(random.Uint64())})
 	case 1:
-		editor.UpdateNode(node, func(node *Node) { node.IsDown, node.IsSlow, node.Mode = !node.IsDown, node.IsDown, ModeRemoving })
+		editor.UpdateNode(node, func(node *Node) { node.IsDown, node.IsBlamed, node.Mode = !node.IsDown, node.IsDown, ModeRemoving })
 	case 2:
 		if node > 3 {
 			editor.RemoveNode(node)

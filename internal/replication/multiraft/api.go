@@ -136,7 +136,7 @@ type Target struct {
 	Departing []base.ReplicaID
 	// Leader is the preferred leader, or 0 for no preference.
 	Leader base.NodeID
-	// ExcludedLeaders get no group from a slow leader. One that leads passes the group to Leader, even if that is slow.
+	// ExcludedLeaders get no group from a slow leader. One that leads passes the group on, even if only slow voters can take it.
 	ExcludedLeaders []base.NodeID
 	// StateSource, unless 0, is a follower that sends its state to a new replica in place of the leader.
 	StateSource base.ReplicaID

@@ -286,7 +286,7 @@ func (l *leadership) transferLeadership(budget *int) bool {
 	if (l.core.isHandingOver || isReplaced) && !hasFastSuccessor {
 		canLead = l.core.canLeadAsFallback
 	}
-	mustLeave := isIneligible || isReplaced
+	mustLeave, isExcluded := isIneligible || isReplaced, slices.Contains(l.target.ExcludedLeaders, l.core.Node)
 	for offset := range voters {
 		id := voters[(offset+l.getSuccessorOffset())%len(voters)]
 		if !canLead(id) || !isIneligible && !l.isTargeted(id) || !l.isReady(id) {
@@ -294,11 +294,13 @@ func (l *leadership) transferLeadership(budget *int) bool {
 		}
 		// The network and the disk of a rebuilding node are busy. As a follower it delays no commit.
 		isDue := id.Node() == l.target.Leader && l.core.isUpWithout(id, flagRebuilding) && l.core.isExpired(l.core.getPeer(id.Node()).upTime, leaderSettleTime)
-		if isDue && (mustLeave && !relief.isNodeSlow(id) || !mustLeave && (slices.Contains(l.target.ExcludedLeaders, l.core.Node) || relief.admitReturn(l.group, id))) {
+		if isDue && !relief.isNodeSlow(id) && (mustLeave || isExcluded || relief.admitReturn(l.group, id)) {
 			successor = id
 			break
 		}
-		if mustLeave && (successor == 0 || relief.isNodeSlow(successor)) {
+		// An excluded leader replaces a slow preferred one with any voter that may lead.
+		isSubstitute := isExcluded && relief.isNodeSlow(base.NewReplicaID(0, l.target.Leader)) && !slices.Contains(l.target.ExcludedLeaders, id.Node())
+		if (mustLeave || isSubstitute) && (successor == 0 || relief.isNodeSlow(successor)) {
 			successor = id
 		}
 	}

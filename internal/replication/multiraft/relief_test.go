@@ -326,15 +326,21 @@ func TestReliefWaitsOnlyBrieflyForABarrier(t *testing.T) {
 	}
 }
 
-func TestDrainedNodeHandsOverEvenToASlowOne(t *testing.T) {
+func TestDrainedNodeHandsOverToASlowOneOnlyIfNoOtherCanLead(t *testing.T) {
 	c := newReliefCluster(t, base.MaxClusterVersion)
 	c.inboundDelays[1] = 50 * time.Millisecond
 	c.runLoadFor(2 * time.Second)
-	for index := range reliefGroupCount {
-		for _, n := range c.nodes[:3] {
-			n.SetTarget(getReliefGroup(index), Target{Voters: listTestVoters(1, 2, 3), Leader: 1, ExcludedLeaders: []base.NodeID{2, 3}})
+	excludeLeaders := func(excluded ...base.NodeID) {
+		for index := range reliefGroupCount {
+			for _, n := range c.nodes[:3] {
+				n.SetTarget(getReliefGroup(index), Target{Voters: listTestVoters(1, 2, 3), Leader: 1, ExcludedLeaders: excluded})
+			}
 		}
 	}
+	excludeLeaders(2)
+	c.runLoadUntil(time.Second, "node 3 to lead all shards", c.hasLeaderCounts(0, 0, reliefGroupCount))
+	c.expectNoElection(3 * time.Second)
+	excludeLeaders(2, 3)
 	c.runLoadUntil(3*time.Second, "node 1 to lead all shards", c.hasLeaderCounts(reliefGroupCount, 0, 0))
 	c.runLoadFor(5 * time.Second)
 	c.expectLeaderCounts(reliefGroupCount, 0, 0)

@@ -179,7 +179,7 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 		case catalog.ReportAttempt:
 			s.observeAttempt(action.Attempt)
 		case catalog.ReportRequest:
-		case catalog.MarkSlow:
+		case catalog.MarkBlamed:
 			if action.Node != 0 {
 				s.moveLeadershipsFrom(action.Node)
 			}
@@ -189,9 +189,9 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 	}
 }
 
-// moveLeadershipsFrom stands in for the cluster layer's reaction to a slow mark.
+// moveLeadershipsFrom stands in for the cluster layer's reaction to a blame mark.
 func (s *simulation) moveLeadershipsFrom(slow base.NodeID) {
-	s.SlowMarkCount++
+	s.BlameMarkCount++
 	for _, g := range s.placement.groups {
 		for g.target.Leader == slow && len(g.target.Voters) > 1 {
 			s.setTarget(g, g.target.Voters)

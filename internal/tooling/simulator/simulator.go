@@ -43,7 +43,7 @@ type workload interface {
 type Statistics struct {
 	EventCount, AcknowledgedCount, ReadCount, FaultCount        int
 	CompleteCount, FailedAttemptCount, MoveCount, TransferCount int
-	MergeCount, DeletionCount, SlowMarkCount                    int
+	MergeCount, DeletionCount, BlameMarkCount                   int
 	ScheduledCount, MissedCount, HoldCount, DamagedCount        int
 	// RestoreCount counts COMPLETE restores, and UnfenceCount those that failed after fencing began.
 	RestoreCount, UnfenceCount, LoadingCount int
@@ -70,7 +70,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.TransferCount += other.TransferCount
 	s.MergeCount += other.MergeCount
 	s.DeletionCount += other.DeletionCount
-	s.SlowMarkCount += other.SlowMarkCount
+	s.BlameMarkCount += other.BlameMarkCount
 	s.ScheduledCount += other.ScheduledCount
 	s.MissedCount += other.MissedCount
 	s.ContinuedTermCount += other.ContinuedTermCount

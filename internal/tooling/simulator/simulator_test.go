@@ -52,7 +52,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds from %d: %+v", *seedCount, *firstSeed, total)
 	if *seedStep == 1 && min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount,
-		total.MergeCount, total.DeletionCount, total.SlowMarkCount, total.ScheduledCount, total.MissedCount, total.HoldCount, total.DamagedCount,
+		total.MergeCount, total.DeletionCount, total.BlameMarkCount, total.ScheduledCount, total.MissedCount, total.HoldCount, total.DamagedCount,
 		total.RestoreCount, total.UnfenceCount, total.LoadingCount, total.SafetySnapshotCount, total.SalvageCount, total.ContinuedTermCount, total.LateUploadCount,
 		total.CorrectedChecksumCount, total.PartialCutCount) == 0 {
 		t.Errorf("statistics = %+v, expected every count to be positive", total)

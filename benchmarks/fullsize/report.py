@@ -15,6 +15,7 @@ from tables import format_number, format_percent, print_table
 # transferfloor records an unanswered request with this latency.
 LOST_MILLIS = 59_000
 LISTED_SERVER_COUNT = 5
+PASSED_ON = 'raft_relief_transfers_total{direction="away"}'
 
 
 def print_report(run: RunResults) -> None:
@@ -109,7 +110,8 @@ def compute_targets(run: RunResults, stage: dict) -> dict[str, float | str]:
         "Transfers/s offered": stage["rate"] * run.server_count,
         "Transfers/s committed, by the servers' counters": sum(divide(total['transactions_total{outcome="committed"}'], total["time_ms"] / 1000) for total in totals if total["time_ms"]),
         "Attempts that completed": f"{states['COMPLETE']} of {states.total()}, {format_percent(divide(states['COMPLETE'], states.total()))}",
-        "Leaderships that moved": round(sum(total["raft_elections_won_total"] for total in totals))}
+        "Leaderships that moved": round(sum(total["raft_elections_won_total"] for total in totals)),
+        "Of those, passed on by slow nodes": f"{sum(total[PASSED_ON] for total in totals):,.0f}, by {sum(total[PASSED_ON] > 0 for total in totals)} servers"}
     bench = results.get("bench")
     if not bench:
         return targets | {"Checks": "**no report of bench**"}
@@ -177,7 +179,7 @@ def print_machines(run: RunResults, period: Period) -> None:
 
         return [100 * get_stolen_share(counters), 100 * divide(counters["idle"], count_ticks(counters)), get_rate("process_cpu_seconds_total") / 1000,
                 *map(get_rate, ("received_packets", "sent_packets", "client_commands_total", 'transactions_total{outcome="committed"}', "client_errors_total{code=\"TRYAGAIN")),
-                round(counters["raft_elections_won_total"])]
+                round(counters["raft_elections_won_total"]), round(counters[PASSED_ON])]
 
     rows = []
     for role in ("generator", "store", "server"):
@@ -186,7 +188,7 @@ def print_machines(run: RunResults, period: Period) -> None:
             rows.append([f"The median {role}", *(get_median(list(column)) for column in zip(*figures.values()))])
         busiest = sorted(figures, key=lambda index: figures[index][1])[:LISTED_SERVER_COUNT if role == "server" else 1]
         rows += [[f"{role.capitalize()} {index}", *figures[index]] for index in busiest]
-    print_table(["Machine", "Stolen, %", "Idle, %", "Server cores", "Packets/s in", "Packets/s out", "Commands/s", "Commits/s", "TRYAGAIN/s", "Elections won"], rows)
+    print_table(["Machine", "Stolen, %", "Idle, %", "Server cores", "Packets/s in", "Packets/s out", "Commands/s", "Commits/s", "TRYAGAIN/s", "Elections won", "Leaderships passed on"], rows)
 
 
 def print_log_counts(run: RunResults) -> None:

@@ -19,7 +19,8 @@ KEEPALIVE_INTERVAL = 15
 SIOCGIFADDR = 0x8915
 METRICS = re.compile(
     r"^(?:stillpoint_)?((?:process_cpu_seconds_total|process_resident_memory_bytes|transactions_total|client_commands_total|client_errors_total"
-    r"|overload_refusals_total|raft_elections_won_total|\w*(?:hand_?over|relie[fv])\w*_total|raft_log_sync_seconds_sum|export_uploaded_bytes_total"
+    r"|overload_refusals_total|raft_elections_won_total|raft_relief_transfers_total|raft_node_slow|raft_node_delay_seconds|stale_views_total"
+    r"|raft_log_sync_seconds_sum|export_uploaded_bytes_total"
     r"|restore_(?:read|staged)_bytes_total|snapshot_hold_seconds_(?:sum|count)|cluster_is_coordinator|recovery_points_total)(?:\{.*\})?) (\S+)$", re.MULTILINE)
 BACKUP_FRAME = re.compile(r"internal/(backup/(export|restore|snapshot|checksum)|repository)")
 

@@ -27,7 +27,7 @@ test-fault-points:
 	$(GO_TEST) -tags faults $$(dirname $$(grep -rl --include='*_test.go' '^//go:build faults' .) | sort -u)
 
 test-nodesim:
-	$(NODE_SIMULATION) -run TestScenarios
+	$(NODE_SIMULATION) -run 'TestScenarios|TestTimeline|TestKnownIssue'
 
 # It keeps every core busy with builds and simulations, so it yields to the tests beside it.
 test-mutation:

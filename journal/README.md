@@ -101,6 +101,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Registers in place of listings](witness-registers.md)
 - [An address is not an identity](cluster-identity.md)
 - [One rule for outdated disks, and one for copies](disk-and-cluster-identity.md)
+- [Timelines: a name for each history](timelines.md)
 - [Rolled-back disks, divergence and wiped nodes](disk-rollback.md)
 - [Which restarts must wait](rollback-witnesses.md)
 - [Membership: init, topology spread and bad disks](membership.md)

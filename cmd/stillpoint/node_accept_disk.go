@@ -18,7 +18,9 @@ nodes are gone for good, or you have returned all disks to earlier copies on pur
 on each waiting node's machine. It applies once: to the server that is waiting now, or else to the
 next start of a stopped one.
 
-If the disk was rolled back, the cluster loses the writes that no running node has.`,
+Start all nodes that you still have first. Those that stay silent for 15 to 30 s are excluded for
+good, and exit with their data if they return. If the disk was rolled back, the cluster loses the
+writes that no running node has. Without a majority of the system group, run "shard recover" next.`,
 		Example: "  stillpoint node accept-disk --data-dir /var/lib/stillpoint",
 	}
 	dataDirectory := command.Flags().String("data-dir", "", "`directory` with the node's state")
@@ -27,7 +29,7 @@ If the disk was rolled back, the cluster loses the writes that no running node h
 		if err := identity.AcceptDisk(vfs.Default, *dataDirectory); err != nil {
 			return err
 		}
-		command.PrintErrf("accepted %s; its server starts without the nodes that it awaits\n", *dataDirectory)
+		command.PrintErrf("accepted %s; its server excludes the nodes that stay silent, and serves within about a minute\n", *dataDirectory)
 		return nil
 	}
 	return command

@@ -9,6 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 )
 
 // Coordinator is one term of this node as leader of the system group, with each subpackage's part in it.
@@ -18,7 +19,8 @@ type Coordinator struct {
 	*incarnation.Claimant
 	*lease.Grantor
 	reform.Records
-	controller *membership.Controller
+	controller   *membership.Controller
+	timelineTerm *timeline.Term
 }
 
 // RunAsCoordinator runs task in a goroutine of its own at the start of each of this node's terms
@@ -41,14 +43,20 @@ func (m *Member) beginTerm(term *system.Coordinator) error {
 	if err != nil {
 		return err
 	}
-	monitor := m.reporter.BeginTerm(term)
-	c := &Coordinator{term, monitor, claimant, m.lease.BeginTerm(term, claimant), reform.Records{Coordinator: term}, membership.NewController(monitor)}
+	monitor, timelineTerm := m.reporter.BeginTerm(term), m.timelines.BeginTerm(term)
+	c := &Coordinator{term, monitor, claimant, m.lease.BeginTerm(term, claimant, timelineTerm), reform.Records{Coordinator: term}, membership.NewController(monitor), timelineTerm}
 	m.coordinator.Store(c)
 	m.Logger.Info("became the coordinator", "term", term.GetTerm())
 	m.Routines.Go(c.controller.ManagePlacement)
 	m.Routines.Go(c.ExpireBlameMarks)
-	go c.ClaimIncarnations()
-	go c.MaintainFence()
+	go func() {
+		if timelineTerm.ConfirmTimeline() {
+			go c.ClaimIncarnations()
+			go c.EndTimelineWait()
+			go c.MaintainRegister()
+			c.MaintainFence()
+		}
+	}()
 	for _, task := range m.coordinatorTasks {
 		go task(term.Context(), c)
 	}

@@ -67,8 +67,8 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]reform.Repl
 }
 
 // ReformSystemGroup calls [reform.Service.ReformSystemGroup].
-func (m *Member) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan reform.RecoveryPlan) error {
-	return m.reformer.ReformSystemGroup(ctx, current, plan)
+func (m *Member) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan reform.RecoveryPlan, ignoresRepository bool) error {
+	return m.reformer.ReformSystemGroup(ctx, current, plan, ignoresRepository)
 }
 
 // SetFenceSource calls [reconcile.Reconciler.SetFenceSource].

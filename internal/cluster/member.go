@@ -4,6 +4,7 @@
 //   - system stores the topology and the documents, distributes the topology, and commits the coordinator's changes.
 //   - health decides which nodes and links work.
 //   - membership adds, drains and removes nodes, and moves replicas.
+//   - timeline lets only one history of the cluster serve after an acceptance or a recovery.
 //   - identity decides whether a process may act as the node whose data directory it has.
 //   - reform re-forms groups that have lost their majority.
 //   - incarnation decides whether the cluster or a clone of it may change the repository.
@@ -30,6 +31,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/reconcile"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -43,6 +45,7 @@ type Member struct {
 	prober     *health.Prober
 	reporter   *health.Reporter
 	joiner     *membership.Joiner
+	timelines  *timeline.Keeper
 	guard      *identity.Guard
 	reformer   *reform.Service
 	lease      *lease.Holder
@@ -60,16 +63,17 @@ type Member struct {
 func newMember(node *system.Node) *Member {
 	m := &Member{Node: node, prober: health.NewProber(node), statusSections: make(map[string]StatusSection)}
 	node.ChooseRelay, node.TrackLink = m.prober.FindRelay, m.prober.TrackLink
-	m.guard = identity.NewGuard(node)
+	m.timelines = timeline.NewKeeper(node)
+	m.guard = identity.NewGuard(node, m.timelines)
 	m.joiner = membership.NewJoiner(node, m.prober)
 	m.joiner.VerifyAddress = m.guard.VerifyAddress
-	m.lease = lease.NewHolder(node, m.prober)
+	m.lease = lease.NewHolder(node, m.prober, m.timelines)
 	m.lease.WriteLastRecord = m.guard.WriteLastRecord
 	m.reporter = health.NewReporter(m.prober, m.joiner.RegisterAgain, m.lease.RenewIfExpired)
 	m.gossiper = &system.Gossiper{Node: node, ReportSuspect: m.prober.ReportSuspect, CheckRefusal: m.guard.CheckRefusal}
 	m.gossiper.VisitRing = membership.NewInviter(m.gossiper).SendDueInvitations
 	m.reconciler = &reconcile.Reconciler{Node: node, CheckMembership: m.guard.CheckMembership}
-	m.reformer = &reform.Service{Node: node, Prober: m.prober, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.reconciler.ListLogs}
+	m.reformer = &reform.Service{Node: node, Prober: m.prober, Timelines: m.timelines, CheckInviter: m.joiner.CheckInviter, ListLocalLogs: m.reconciler.ListLogs}
 	m.reformer.HasAbandonedHistory = m.guard.HasAbandonedHistory
 	return m
 }
@@ -130,6 +134,7 @@ func (m *Member) Listen(peers *transport.Transport) {
 	}
 	m.joiner.Listen()
 	m.gossiper.Listen()
+	m.timelines.Listen(selectTermPart(m, func(c *Coordinator) *timeline.Term { return c.timelineTerm }))
 	m.guard.Listen()
 	health.Listen(m.Node, selectTermPart(m, func(c *Coordinator) *health.Monitor { return c.Monitor }))
 	m.reformer.Listen()
@@ -164,6 +169,7 @@ func (m *Member) Start() {
 	m.gossiper.Start()
 	m.reconciler.Start()
 	m.lease.Start()
+	m.Routines.Go(m.guard.FinishAcceptance)
 	m.Routines.Go(func() { incarnation.FollowOwnership(m.Node) })
 	m.Routines.Go(m.prober.WatchLinks)
 	m.Routines.Go(m.prober.WatchReturnedLeaders)

@@ -102,7 +102,9 @@ func TestCopiedNodeWaitsAndDivergedNodeIsDumped(t *testing.T) {
 		`[[ $(find current -type f -links +1 | wc -l) == $(find ../original -type f -links +1 | wc -l) ]]; rm current/link)`,
 		`ssh root@db1 systemctl start stillpoint; is_waiting() { [[ $(`+getReadiness+`) == *accept-disk* ]]; }; wait_until is_waiting`,
 		readCommands(t, "runbook.md", "Waiting node"),
-		`wait_until `+getReadiness+` --fail; ssh root@db3 systemctl start stillpoint; wait_until stillpoint status --check`,
+		`wait_until `+getReadiness+` --fail`,
+		// The acceptance has excluded the stopped node.
+		`ssh root@db3 'cd /var/lib/stillpoint && mv -T current excluded && systemctl start stillpoint'; wait_until stillpoint status --check`,
 
 		`ssh root@db1 systemctl stop stillpoint; wait_until call_node DEL acct:1`,
 		`run_interactively `+quoteScript(readCommands(t, "runbook.md", "Diverged node")),

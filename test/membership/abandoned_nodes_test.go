@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,20 +70,24 @@ func mapToBaseNames(paths []string) (names []string) {
 
 // acceptAndStopCopy returns once the accepted disk of r.rolledBack has taken a write, and has stopped.
 func (r rollback) acceptAndStopCopy() {
-	r.startUntilServing(func() { r.acceptDisks(r.rolledBack) }, r.rolledBack)
+	r.acceptDisks(r.rolledBack)
 	clustertest.WaitUntil(r.t, func() error { return runOnNode(r.t, r.rolledBack, "SET", "key:0", "accepted") })
 	r.Must(r.rolledBack.Terminate())
 }
 
-// expectAbandonment checks that later refuses clients until an operator accepts its disk.
+// supersededMessage is in the log of a node that has found its timeline superseded.
+const supersededMessage = "which has started without this disk"
+
+// expectAbandonment checks that later refuses clients, and exits until an operator accepts its disk.
 func (r rollback) expectAbandonment(later *devcluster.Node) {
 	t := r.t
-	for deadline := time.Now().Add(clustertest.Timeout); countLogLines(later, "earlier disks were accepted") == 0; time.Sleep(20 * time.Millisecond) {
+	later.ExpectExit()
+	for deadline := time.Now().Add(clustertest.Timeout); later.IsRunning(); time.Sleep(20 * time.Millisecond) {
 		if runOnNode(t, later, "GET", "key:0") == nil || runOnNode(t, later, "SET", "key:0", "lost") == nil || time.Now().After(deadline) {
-			t.Fatal("the later node serves the given-up data, or does not say why it refuses")
+			t.Fatal("the later node serves the given-up data, or does not exit")
 		}
 	}
-	later.Kill()
+	waitForLog(t, later, supersededMessage)
 	r.acceptDisks(later)
 	r.Must(later.Start())
 	clustertest.WaitUntil(t, func() error { return runOnNode(t, later, "SET", "key:0", "chosen") })
@@ -115,8 +121,33 @@ func TestLaterNodeThatMissedAnAcceptanceDoesNotServe(t *testing.T) {
 			}
 			r, later := rollBackBesideLaterNode(t, test.change, silence)
 			r.acceptAndStopCopy()
+			later.ExpectExit()
 			r.Must(resume(later))
 			r.expectAbandonment(later)
+		})
+	}
+}
+
+func TestUnavailableLaterRepositoryNeedsItsRepairOrAnotherAcceptance(t *testing.T) {
+	t.Parallel()
+	for _, isRepaired := range []bool{false, true} {
+		t.Run(fmt.Sprint("repaired=", isRepaired), func(t *testing.T) {
+			t.Parallel()
+			location := filepath.Join(t.TempDir(), "later")
+			r, later := rollBackBesideLaterNode(t, func(r rollback, _ func()) { r.MustRunAdmin("snapshot", "settings", "--repository", location) }, (*devcluster.Node).Kill)
+			r.Must(os.Rename(location, location+".unmounted"))
+			r.acceptDisks(r.rolledBack)
+			waitForLog(t, r.rolledBack, "other nodes may use a repository that is unavailable")
+			if isRepaired {
+				r.Must(os.Rename(location+".unmounted", location))
+			} else {
+				r.acceptDisks(r.rolledBack)
+			}
+			clustertest.WaitUntil(t, func() error { return runOnNode(t, r.rolledBack, "SET", "key:0", "accepted") })
+			if isRepaired {
+				r.Must(errors.Join(r.rolledBack.Terminate(), later.Start()))
+				waitForSupersession(t, later)
+			}
 		})
 	}
 }
@@ -134,7 +165,7 @@ func TestAcceptedDiskDoesNotServeBesideALaterCoordinator(t *testing.T) {
 }
 
 // The copy, the repository and the silence equal those of a rollback whose later nodes are down.
-func TestKnownIssueAcceptedCopyFencesAStoppedOriginalThatHasAddedNodes(t *testing.T) {
+func TestKnownIssueAcceptedCopyFencesAStoppedOriginal(t *testing.T) {
 	t.Parallel()
 	r, original := rollBackBesideLaterNode(t, func(rollback, func()) {}, func(node *devcluster.Node) {
 		if err := node.Terminate(); err != nil {
@@ -143,9 +174,10 @@ func TestKnownIssueAcceptedCopyFencesAStoppedOriginalThatHasAddedNodes(t *testin
 	})
 	r.acceptAndStopCopy()
 	r.Must(original.Start())
+	original.ExpectExit()
 	var violation error
 	clustertest.WaitUntil(t, func() error {
-		if countLogLines(original, "earlier disks were accepted") > 0 {
+		if countLogLines(original, supersededMessage) > 0 {
 			violation = errors.New("the copy has fenced its original")
 			return nil
 		}
@@ -154,22 +186,21 @@ func TestKnownIssueAcceptedCopyFencesAStoppedOriginalThatHasAddedNodes(t *testin
 	testkit.ExpectFailure(t, violation, "^the copy has fenced its original$")
 }
 
-// The copy's repository has no entry that leads to the later one, as after a move by release 0.3.0.
+// The copy's repository has no entry that leads to the later one, as after a move during its outage.
 func TestKnownIssueLaterNodeInAnUnlistedRepositoryIsNotFenced(t *testing.T) {
 	t.Parallel()
-	var successorsPath string
+	var registerPath string
 	r, later := rollBackBesideLaterNode(t, func(r rollback, _ func()) {
 		former := getStatus(t, r.Cluster)
-		successorsPath = filepath.Join(former.Repository, "witness", former.ClusterID, "registers", "successors")
+		registerPath = filepath.Join(former.Repository, "witness", former.ClusterID, "registers", "timelines")
 		r.MustRunAdmin("snapshot", "settings", "--repository", t.TempDir())
-		clustertest.WaitUntil(t, func() error { _, err := os.Stat(successorsPath); return err })
 	}, (*devcluster.Node).Pause)
-	r.Must(os.RemoveAll(successorsPath))
+	r.Must(os.RemoveAll(registerPath))
 	r.acceptAndStopCopy()
 	later.Resume()
 	var violation error
 	clustertest.WaitUntil(t, func() error {
-		if countLogLines(later, "earlier disks were accepted") > 0 {
+		if countLogLines(later, supersededMessage) > 0 {
 			return nil
 		}
 		err := runOnNode(t, later, "SET", "key:0", "lost")
@@ -188,34 +219,49 @@ func TestAcknowledgedMoveHasItsSuccessorInTheFormerRepository(t *testing.T) {
 	status, location := getStatus(t, r.Cluster), t.TempDir()
 	r.MustRunAdmin("snapshot", "settings", "--repository", location)
 	r.Nodes()[0].Kill()
-	successors, err := new(witness.Client).GetStore(topology.New(status.ClusterID, 1, status.Repository).Topology).ListSuccessors(t.Context())
-	if len(successors) != 1 || successors[0].Repository != location {
-		t.Errorf("successors = %+v with error %v, expected one in %s", successors, err, location)
+	if chain, err := openWitnessStore(status).ReadChain(t.Context()); chain.GetHead().Repository != location {
+		t.Errorf("chain = %+v with error %v, expected a head in %s", chain, err, location)
 	}
+}
+
+// appendTimeline writes to store what other nodes of its cluster do when they start a timeline.
+func appendTimeline(t *testing.T, store witness.Store) error {
+	head, err := store.FindHead(t.Context())
+	if err == nil {
+		entry := head.Chain.GetHead()
+		entry.ID, entry.Parent, entry.Cause = rand.Text(), entry.ID, witness.CauseRecovery
+		_, err = head.AppendTimeline(t.Context(), entry)
+	}
+	return err
 }
 
 func TestClusterRefusesARepositoryThatHasAbandonedIt(t *testing.T) {
 	t.Parallel()
 	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}
-	status, location := getStatus(t, r.Cluster), t.TempDir()
-	store := new(witness.Client).GetStore(topology.New(status.ClusterID, 1, location).Topology)
-	r.Must(store.MarkCluster(t.Context()))
-	r.Must(store.WriteAbandonment(t.Context(), 0, uint64(time.Now().UnixMilli()), 0))
-	_, err := r.RunAdmin(clustertest.NewContext(t), "snapshot", "settings", "--repository", location)
-	requireFailure(t, err, 1, "have fenced this cluster there")
-	if repository := getStatus(t, r.Cluster).Repository; repository != status.Repository {
-		t.Errorf("repository = %s, expected %s", repository, status.Repository)
+	status := getStatus(t, r.Cluster)
+	for _, supersede := range []func(witness.Store) error{
+		func(store witness.Store) error { return appendTimeline(t, store) },
+		func(store witness.Store) error { return store.WriteAbandonment(t.Context(), store.GetFenceName()) },
+	} {
+		location := t.TempDir()
+		store := openWitnessStore(status).WithLocation(location)
+		r.Must(errors.Join(store.MarkCluster(t.Context()), supersede(store)))
+		_, err := r.RunAdmin(clustertest.NewContext(t), "snapshot", "settings", "--repository", location)
+		requireFailure(t, err, 1, "have fenced this cluster there")
+		if repository := getStatus(t, r.Cluster).Repository; repository != status.Repository {
+			t.Errorf("repository = %s, expected %s", repository, status.Repository)
+		}
 	}
 }
 
-func TestAcceptedDiskServesAfterAnAbandonmentFromAFasterClock(t *testing.T) {
+func TestAcceptedDiskServesAfterAnAbandonmentOfTheEarlierRelease(t *testing.T) {
 	t.Parallel()
 	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2}), t: t}
 	r.MustCreateSnapshot()
 	node, status := r.Nodes()[0], getStatus(t, r.Cluster)
 	r.Must(node.Terminate())
 	store := new(witness.Client).GetStore(topology.New(status.ClusterID, 1, status.Repository).Topology)
-	r.Must(store.WriteAbandonment(t.Context(), 0, uint64(time.Now().Add(time.Hour).UnixMilli()), 0))
+	r.Must(store.WriteAbandonment(t.Context(), store.GetFenceName()))
 	r.acceptDisks(node)
 	r.Must(node.Start())
 	clustertest.WaitUntil(t, func() error { return runOnNode(t, node, "SET", "key", "accepted") })

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -167,7 +168,7 @@ func TestForkAtFormerAddressesStaysApartFromProduction(t *testing.T) {
 	if address := findNode(getStatus(t, fork.Cluster), 4).PeerAddress; address != "" {
 		t.Errorf("the fork lists node 4 at %s, which belongs to production", address)
 	}
-	fork.MustRunAdmin("node", "remove", "4")
+	waitUntilReplaced(t, fork.Cluster, 4, 3)
 	fork.writeKeys("test")
 	production.Must(production.Nodes()[3].Restart())
 	empty.Command = append(empty.Command, "--cluster", series)
@@ -274,6 +275,16 @@ func TestAcceptedOldCopiesLeaveTheRecordsToTheOriginal(t *testing.T) {
 	r.expectKeys("old")
 	r.MustCreateSnapshot()
 	restoreCurrentVolumes()
+	r.Must(r.StartNodes())
+	for _, node := range r.Nodes() {
+		node.ExpectExit()
+	}
+	// The first nodes to exit can leave the others without a witness.
+	testkit.WaitUntil(t, "a node of the original to exit", func() bool {
+		return slices.ContainsFunc(r.Nodes(), func(node *devcluster.Node) bool { return countLogLines(node, supersededMessage) > 0 })
+	})
+	r.KillNodes()
+	r.acceptDisks(r.Nodes()...)
 	r.expectReturn("new")
 	r.expectSeries(series)
 }

@@ -39,8 +39,7 @@ func TestCloneThatLeavesAnUnreadRepositoryWritesThereOnlyOnceItsOriginalHasStopp
 		time.Sleep(250 * time.Millisecond)
 	}
 	checkMoveRecorded := func() error {
-		successors, err := store.ListSuccessors(t.Context())
-		if len(successors) == 0 {
+		if chain, err := store.ReadChain(t.Context()); chain.GetHead().Repository != location {
 			return errors.Join(err, errors.New("the former repository has no successor"))
 		}
 		return nil

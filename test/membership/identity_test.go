@@ -195,7 +195,7 @@ func TestServerWithoutJoinFlagFollowsNoInvitation(t *testing.T) {
 	c.Must(seed.Start())
 	_, err := runInit(t, c, seed, "--shards", "8", "--replicas", "3")
 	requireFailure(t, err, 1, "belongs to an existing cluster")
-	if status := getStatus(t, c); len(status.Nodes) != 3 || findNode(status, 1).Mode != "ACTIVE" {
+	if status := getStatus(t, c); len(status.Nodes) != 3 || !slices.Contains([]string{"ACTIVE", "LOST"}, findNode(status, 1).Mode) {
 		t.Fatalf("nodes = %+v, expected the original three", status.Nodes)
 	}
 }

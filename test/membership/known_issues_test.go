@@ -71,10 +71,10 @@ func TestKnownIssueCloneOfAStoppedClusterTakesItsPlace(t *testing.T) {
 	r.acceptDisks(r.holder)
 	r.Must(errors.Join(r.holder.Start(), r.holder.WaitUntilListening(clustertest.NewContext(t))))
 	mustRecover(t, r.Cluster)
-	fence, err := store.ReadValue(t.Context(), store.GetFenceName())
+	chain, err := store.ReadChain(t.Context())
 	r.Must(err)
 	var violation error
-	if hasTakenSeries && fence.Version != "" {
+	if hasTakenSeries && chain.GetHead().ID != series {
 		violation = fmt.Errorf("the clone has continued series %s, and has fenced its original", series)
 	}
 	testkit.ExpectFailure(t, violation, "the clone has continued series")

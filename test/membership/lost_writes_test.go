@@ -94,21 +94,6 @@ func (r rollback) writeMarker(node *devcluster.Node) string {
 	return value
 }
 
-func (r rollback) waitForDumpedValues(node *devcluster.Node, value string, expectedCount int) {
-	r.t.Helper()
-	clustertest.WaitUntil(r.t, func() error {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "damaged", "shard-*.jsonl"))
-		r.Must(err)
-		var dumps []byte
-		for _, path := range paths {
-			data, err := os.ReadFile(path)
-			r.Must(err)
-			dumps = append(dumps, data...)
-		}
-		return checkValueCount(dumps, value, expectedCount)
-	})
-}
-
 func checkValueCount(dump []byte, value string, expectedCount int) error {
 	if count := bytes.Count(dump, fmt.Appendf(nil, `"value":%q`, value)); count != expectedCount {
 		return fmt.Errorf("the dump has %d keys with the value %q, expected %d", count, value, expectedCount)
@@ -142,12 +127,12 @@ func TestResumedPeerKeepsTheLostWritesOfAShardThatItReceivedLater(t *testing.T) 
 	rollBack()
 	peer.ExpectExit()
 	peer.Resume()
-	waitForDivergenceExit(t, peer)
+	waitForSupersession(t, peer)
 	r.Must(checkValueCount(r.MustRun("node", "dump", "--data-dir", peer.DataDirectory), "new", rollbackKeyCount))
 }
 
-// The peer has a copied directory, so it may be one of the copies, and must not exit.
-func TestCopiedPeerSavesTheLostWritesOfAShardThatItReceivedLater(t *testing.T) {
+// The peer has a copied directory, but is none of the accepted copies.
+func TestCopiedPeerKeepsTheLostWritesOfAShardThatItReceivedLater(t *testing.T) {
 	t.Parallel()
 	r, peer := startWithSpareNode(t)
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -160,13 +145,14 @@ func TestCopiedPeerSavesTheLostWritesOfAShardThatItReceivedLater(t *testing.T) {
 	r.writeMarker(peer)
 	peer.Pause()
 	rollBack()
+	peer.ExpectExit()
 	peer.Resume()
-	r.waitForDumpedValues(peer, "new", rollbackKeyCount)
-	waitUntilReady(t, peer)
+	waitForSupersession(t, peer)
+	r.Must(checkValueCount(r.MustRun("node", "dump", "--data-dir", peer.DataDirectory), "new", rollbackKeyCount))
 	r.expectKeys("old")
 }
 
-func TestReturningPeerSavesItsLastAcknowledgedWrite(t *testing.T) {
+func TestReturningPeerKeepsItsLastAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
 	r, peer := startWithSpareNode(t)
 	r.moveReplicaTo(peer)
@@ -175,22 +161,9 @@ func TestReturningPeerSavesItsLastAcknowledgedWrite(t *testing.T) {
 	value := r.writeMarker(peer)
 	peer.Kill()
 	rollBack()
-	r.startUntilServingOrExit(peer)
-	if peer.IsRunning() {
-		r.waitForDumpedValues(peer, value, 1)
-		waitUntilReady(t, peer)
-		return
-	}
-	// An election or a retry has made the peer log a later commit index.
-	waitForDivergenceExit(t, peer)
+	r.Must(peer.Start())
+	waitForSupersession(t, peer)
 	r.Must(checkValueCount(r.MustRun("node", "dump", "--data-dir", peer.DataDirectory), value, 1))
-}
-
-func (r rollback) startUntilServingOrExit(node *devcluster.Node) {
-	count := countLogLines(node, "msg=serving")
-	r.Must(node.Start())
-	node.ExpectExit()
-	testkit.WaitUntil(r.t, "the node to serve or exit", func() bool { return !node.IsRunning() || countLogLines(node, "msg=serving") > count })
 }
 
 func TestPeerThatIsRemovedAfterARollbackKeepsItsLostWrites(t *testing.T) {

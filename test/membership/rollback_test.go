@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -91,6 +89,14 @@ func waitForDivergenceExit(t *testing.T, node *devcluster.Node) {
 		t.Fatalf("node %d still runs, expected it to stop because its replicas have diverged", node.ID())
 	}
 	waitForLog(t, node, divergedMessage)
+}
+
+// waitForSupersession returns once node has exited, because a timeline has started without it.
+func waitForSupersession(t *testing.T, node *devcluster.Node) {
+	t.Helper()
+	node.ExpectExit()
+	waitForLog(t, node, supersededMessage)
+	waitForExit(t, node)
 }
 
 func TestCopiedDiskWaitsForThePeerThatSawMore(t *testing.T) {
@@ -201,13 +207,17 @@ func TestOperatorEndsTheWaitOfAnIntactDisk(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
 	c.Must(c.NewClient().Set(t.Context(), "key", "value", 0).Err())
 	node := c.FindLeader("key")
+	c.MustCreateSnapshot()
 	c.KillNodes()
 	c.Must(node.Start())
 	waitForLog(t, node, "no node that saw this one stop has answered")
 	c.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
-	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress})
-	defer func() { _ = client.Close() }()
-	clustertest.WaitUntil(t, func() error { return client.Get(t.Context(), "key").Err() })
+	waitForLog(t, node, "if the system group has lost its majority, run `stillpoint shard recover`")
+	if runOnNode(t, node, "GET", "key") == nil {
+		t.Fatal("the accepted disk serves without a majority of the system group")
+	}
+	mustRecover(t, c)
+	clustertest.WaitUntil(t, func() error { return runOnNode(t, node, "GET", "key") })
 }
 
 func TestNodeWhoseFilesAreDeletedAcknowledgesNothing(t *testing.T) {
@@ -264,14 +274,14 @@ func TestHolderOfLostWritesRefusesToRejoin(t *testing.T) {
 	r.expectKeys("old")
 	r.writeKeys("later")
 	r.Must(r.holder.Start())
-	waitForDivergenceExit(t, r.holder)
+	waitForSupersession(t, r.holder)
 	r.expectKeys("later")
 	r.MustCreateSnapshot()
 
 	// The refusal needs no peer.
 	r.KillNodes()
 	_, err := r.Run(clustertest.NewContext(t), r.holder.Command[1:]...)
-	requireFailure(t, err, 1, divergedMessage)
+	requireFailure(t, err, 1, supersededMessage)
 
 	// The step of the runbook.
 	r.startOutdatedMajority()
@@ -285,7 +295,7 @@ func TestHolderOfLostWritesRefusesToRejoin(t *testing.T) {
 	}
 }
 
-// A frozen holder returns without the check at start-up, so replication must find the conflict.
+// A frozen holder returns without the check at start-up.
 func TestRunningHolderOfLostWritesStops(t *testing.T) {
 	t.Parallel()
 	r := prepareRollback(t, (*devcluster.Node).Pause)
@@ -296,8 +306,25 @@ func TestRunningHolderOfLostWritesStops(t *testing.T) {
 		waitUntilReady(t, node)
 	}
 	waitForStatus(t, r.Cluster, func(status health.Status) bool { return status.UnavailableShardCount == 0 })
+	r.holder.ExpectExit()
 	r.holder.Resume()
+	waitForSupersession(t, r.holder)
+}
+
+// No witness sees this rollback, so it starts no timeline, and only the logs show the conflict.
+func TestHolderOfWritesThatAnUndetectedRollbackLostStops(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t, "faults")
+	r.rollBackRunningVolume(4*time.Second, r.rolledBack, r.holder)
+	r.startOutdatedMajority()
+	r.expectKeys("old")
+	r.writeKeys("later")
+	r.Must(r.holder.Start())
 	waitForDivergenceExit(t, r.holder)
+	r.expectKeys("later")
+	r.KillNodes()
+	_, err := r.Run(clustertest.NewContext(t), r.holder.Command[1:]...)
+	requireFailure(t, err, 1, divergedMessage)
 }
 
 func TestStoppedClusterStartsFromCopiesOfAllDisks(t *testing.T) {

@@ -31,10 +31,12 @@ func TestPeersThatMissedAnAcceptanceDoNotServe(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second) // Each node gets the answers of the others.
 	r.startUntilServing(func() { r.acceptDisks(accepted...) }, accepted...)
+	r.waitForOldValue(accepted[0])
 	for _, node := range accepted {
 		node.Kill()
 	}
 	for _, node := range later {
+		node.ExpectExit()
 		node.Resume()
 	}
 	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {

@@ -104,7 +104,9 @@ func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordina
 	series, location, _ := strings.Cut(name, "/")
 	notice.ClusterID, notice.StoredIn = series, location
 	update := system.Update{Conditions: []system.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}}
-	if isLate && queued.Scope != scope {
+	var queuedScope witness.Scope
+	_ = json.Unmarshal([]byte(queued.Scope), &queuedScope) // It fails only for the first scope.
+	if isLate && queuedScope.GetNumber() != witness.GetScope(current).GetNumber() {
 		return coordinator.Update(update)
 	}
 	writeErr := s.writeNotice(ctx, current, location, notice)

@@ -311,7 +311,7 @@ func (s *Service) recoverSystemGroup(ctx context.Context, request Request) (admi
 		err = admin.Errorf(admin.ErrConflict, "nodes %v may still be running, and stopped_nodes lacks them; stop them, and run the command again", unnamed)
 	}
 	if plan, isLost := planned.SelectSystemGroup(); err == nil && isLost {
-		err = s.Member.ReformSystemGroup(ctx, planned.topology, plan)
+		err = s.Member.ReformSystemGroup(ctx, planned.topology, plan, request.IgnoresRepository)
 	}
 	return admin.Empty{}, err
 }
@@ -353,6 +353,11 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	}
 	if report.IsFinal {
 		// At most the system group was lost. The stored report stays, and the response has its findings.
+		for coordinator.GetTopology().IsTimelineWaiting() {
+			if syncutil.Sleep(ctx, pollInterval) != nil || coordinator.Context().Err() != nil {
+				return report, system.ErrNotCoordinator
+			}
+		}
 		report.UnsignedRecipients = s.listUnsignedRecipients()
 		if report.describeCluster(current); hasChecksum(current) && !report.HasPartialTransactions {
 			total, _ := s.computeTotal(ctx, current.Generation) // After a failure, `status` shows the result of a later round.

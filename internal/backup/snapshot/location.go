@@ -171,15 +171,14 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) (fo
 func (c *coordinator) recordSuccessor(ctx context.Context, former *topology.Topology, location string) {
 	_ = fault.Inject("snapshot.move.successor")
 	if client := &c.system.Node.Witness; location != former.RepositoryURL && client.IsOwner(former) {
-		successor := witness.Successor{Repository: location, Scope: witness.GetScope(former), TopologyVersion: former.Version + 1}
-		_ = client.GetStore(former).WriteSuccessor(ctx, successor) // That repository may be lost. lease.Grantor repeats the write.
+		_, _ = client.GetStore(former).PublishChain(ctx, witness.GetChain(c.system.GetTopology())) // That repository may be lost. lease.Grantor repeats the write.
 	}
 }
 
 // checkNotAbandoned refuses a location whose fence would stop all nodes of the cluster.
 func (c *coordinator) checkNotAbandoned(ctx context.Context, location string) error {
 	current := c.system.GetTopology()
-	switch isAbandoned, err := c.system.Node.Witness.GetStore(current).WithLocation(location).WithTimeout(probeTimeout).IsTopologyAbandoned(ctx, current); {
+	switch isAbandoned, err := c.system.Node.Witness.GetStore(current).WithLocation(location).WithTimeout(probeTimeout).IsSuperseded(ctx, current); {
 	case isAbandoned:
 		return admin.Errorf(admin.ErrConflict, "earlier copies of this cluster's disks were accepted with the repository %s, and have fenced this cluster there; choose another location", location)
 	case err != nil:

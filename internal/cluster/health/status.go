@@ -183,6 +183,9 @@ func (m *Monitor) GetStatus() Status {
 		}
 	}
 	isFullyReplicated := status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
+	if current.IsTimelineWaiting() {
+		status.UnavailableShardCount, isFullyReplicated = status.ShardCount, false
+	}
 	status.HasPartialTransactions, status.RefusingShardCount = current.HasPartialTransactions(), len(current.ListRefusingShards())
 	toleratesAStop := isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
 	status.AwaitsInitialRestore = current.AwaitsInitialRestore()

@@ -23,10 +23,10 @@ func (g *Guard) GetCredentials() transport.Credentials {
 	if current == nil {
 		return transport.Credentials{}
 	}
-	return transport.Credentials{Address: g.Config.Endpoint.PeerAddress, ForkID: current.GetForkID(), Token: g.Identity.Token}
+	return g.checker.timelines.GetCredentials(current, transport.Credentials{Address: g.Config.Endpoint.PeerAddress, ForkID: current.GetForkID(), Token: g.Identity.Token})
 }
 
-// CheckCaller is a transport.Options.CheckCaller. It refuses the nodes of a copy that release 0.2.1 has kept apart. Only a
+// CheckCaller is a transport.Options.CheckCaller. It refuses other timelines, and a copy that release 0.2.1 has kept apart. Only a
 // listed data directory may open a lane or a stream, because a rollback of the cluster forgets nodes and reuses their ids.
 func (g *Guard) CheckCaller(caller transport.Caller) (base.NodeID, error) {
 	current := g.GetTopology()
@@ -36,17 +36,15 @@ func (g *Guard) CheckCaller(caller transport.Caller) (base.NodeID, error) {
 	if err := checkFork(current, caller); err != nil {
 		return 0, err
 	}
-	g.checker.laterNodes.recordCall(current, caller.Node)
+	if isSuperseded, err := g.checker.timelines.CheckCaller(current, caller.Credentials); isSuperseded {
+		return 0, fmt.Errorf("%w: %w", newExclusionError(caller.Node), err)
+	} else if err != nil {
+		return 0, err
+	}
 	if caller.Node > current.LastNodeID {
 		g.checker.startLaterWitnessQuery(caller)
 	}
-	// A caller that is about to be excluded may instead have just joined the accepted cluster.
-	if later := &g.checker.laterNodes; later.isExcluded(current, caller.Node) {
-		if _, wasAwaited := later.awaitedCallers.Load(caller); !wasAwaited {
-			current = g.waitForNodeID(caller.Node)
-			later.awaitedCallers.Store(caller, true)
-		}
-	} else if caller.CarriesData {
+	if caller.CarriesData {
 		current = g.waitForNodeID(caller.Node)
 	}
 	listed := current.GetNode(caller.Node)

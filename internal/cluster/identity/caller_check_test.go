@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -38,7 +39,7 @@ func startTestServer(t *testing.T, id base.NodeID, forkID uint64, checksCallers 
 	node := system.NewNode(system.Config{Endpoint: topology.Endpoint{PeerAddress: address}}, datadir.Identity{Token: editor.GetNode(id).Token}, nil)
 	node.SetID(id)
 	node.ResetTopology(editor.Topology)
-	guard := NewGuard(node)
+	guard := newTestGuard(node)
 	options := transport.Options{Resolve: guard.ResolveAddress}
 	if checksCallers {
 		options.GetCredentials, options.CheckCaller = guard.GetCredentials, guard.CheckCaller
@@ -97,20 +98,38 @@ func TestOnlyAListedDirectoryOpensALane(t *testing.T) {
 	}
 }
 
-func TestAcceptedDiskDoesNotExcludeANodeThatHasJustJoined(t *testing.T) {
-	t.Parallel()
-	for _, hasJoined := range []bool{false, true} {
-		callee := startTestServer(t, 1, 0, true)
-		current := callee.GetTopology()
-		callee.checker.laterNodes.excludingVersion.Store(current.Version)
-		if hasJoined {
-			editor := current.Edit()
-			editor.AddNode(topology.Endpoint{Token: "token 3"})
-			time.AfterFunc(listingTimeout/100, func() { _ = callee.MergeTopology(editor.EncodeDelta(0), nil) })
+// An erasure needs the confirmation of a leader, so no replica is erased for that of another timeline either.
+func TestHandshakeRefusesEveryCallOfAnotherTimeline(t *testing.T) {
+	for _, test := range []struct {
+		callerChain, calleeChain []string
+		isRefused, isSuperseded  bool
+	}{
+		{[]string{"first"}, []string{"first"}, false, false},
+		{nil, []string{"first"}, true, true},
+		{[]string{"first"}, []string{"first", "second"}, true, true},
+		{[]string{"first", "second"}, []string{"first"}, true, false},
+		{[]string{"first"}, []string{"sibling"}, true, false},
+	} {
+		caller, callee := startTestServer(t, 1, 0, true), startTestServer(t, 2, 0, true)
+		caller.Config.Directory = createUnnamedDirectory(t)
+		for server, ids := range map[testServer][]string{caller: test.callerChain, callee: test.calleeChain} {
+			for _, id := range ids {
+				editor := server.GetTopology().Edit()
+				editor.SetDocument(topology.TimelineChainKey, witness.GetChain(editor.Topology).WithEntry(witness.Timeline{ID: id}).Encode())
+				editor.SetDocument(topology.TimelineKey, []byte(id))
+				server.ResetTopology(editor.Topology)
+			}
 		}
-		node, err := callee.CheckCaller(transport.Caller{Node: 3, Credentials: transport.Credentials{Address: "127.0.0.1:0", Token: "token 3"}})
-		if err = errors.Join(err, callee.CheckPeer(node, nil)); errors.Is(err, system.ErrLost) == hasJoined {
-			t.Errorf("error = %v for a node that has joined the accepted cluster: %t", err, hasJoined)
+		_, err := membership.Describe(t.Context(), caller.Transport, callee.address)
+		isSuperseded, restarted := errors.Is(caller.CheckRefusal(err), system.ErrLost), timeline.NewKeeper(caller.Node)
+		requireNoError(t, restarted.LoadState())
+		if isStored := restarted.GetSupersession() != nil; isStored != isSuperseded {
+			t.Errorf("%+v: a restart finds the supersession: %t, expected %t", test, isStored, isSuperseded)
+		}
+		if (err != nil) != test.isRefused || isSuperseded != test.isSuperseded {
+			t.Errorf("%+v: error = %v, and the caller is superseded: %t", test, err, isSuperseded)
 		}
 	}
 }
+
+func newTestGuard(node *system.Node) *Guard { return NewGuard(node, timeline.NewKeeper(node)) }

@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -35,6 +34,7 @@ const (
 // checker executes the actions of a start, and answers for this node as a witness.
 type checker struct {
 	*system.Node
+	timelines *timeline.Keeper
 	addresses *addressBook
 	claims    *claimStore
 	recorder  *recorder
@@ -47,23 +47,20 @@ type checker struct {
 	ownAnswer atomic.Uint32
 	// copiedSequences holds what the log had seen of other nodes when it became a declared copy.
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
-	laterNodes      laterNodeTable
 	laterWitnesses  laterWitnessTable
 	replacedTails   replacedTailSet
-	// diskTopology is the topology at the opening of the log.
-	diskTopology *topology.Topology
-	// recordedNodes are those that the authors of the records have seen.
-	recordedNodes []base.NodeID
+	// requirementMutex serializes requireEntries.
+	requirementMutex sync.Mutex
 	// waitErr describes the current wait.
 	waitErr atomic.Pointer[error]
 	// warnings limits the log messages of each reason.
 	warnings map[waitReason]*rate.Sometimes
 	start    *start
 	openTime time.Time
+	// headReadTime is the end of the last read of checkNotSuperseded.
+	headReadTime time.Time
 	// isAcceptedInAdvance is set if an operator accepted the disk while the node was stopped, and so may have replaced it.
 	isAcceptedInAdvance bool
-	// fenceAuthor is set if compareWithFence has found the disk behind the fence of that node.
-	fenceAuthor base.NodeID
 }
 
 // openDisk makes the node's answers count. isCopy is the result of rollback.CheckOrigin.
@@ -73,7 +70,6 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 		return fmt.Errorf("load the claims: %w", err)
 	}
 	stored := c.claims.getClaims()
-	c.diskTopology = c.GetTopology()
 	c.Host.AbandonSequences(stored.CopiedSequence)
 	if stored.AbandonedSequence != 0 {
 		c.addresses.needsAnnouncement.Store(true)
@@ -100,7 +96,7 @@ func (c *checker) openDisk(ctx context.Context, isCopy bool) error {
 		// A later round repeats it if the start depends on it.
 		err = c.readRecords(ctx, c.recorder.getStore().WithTimeout(optionalRecordTimeout), c.start.listUnreadRecords(nil))
 	}
-	c.compareWithFence(ctx)
+	c.compareWithHead(ctx)
 	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))
 	// Releases before 0.2.1 have written no record.
 	lacksRecord := c.start.isRecordRead[c.GetID()] && c.start.ownRecord.Start.Number == 0
@@ -136,6 +132,11 @@ func (c *checker) runRounds(ctx context.Context, asksWitnesses bool) error {
 		}
 		if pending.reason == reasonObservation && c.claims.getClaims().NeedsIncarnation {
 			pending.reason = reasonBehind // No observation can end this wait.
+		}
+		if pending.reason == reasonObservation && !hasAcceptance(c.Config.Directory) {
+			if err := c.checkNotSuperseded(ctx); err != nil {
+				return err
+			}
 		}
 		// The observation overlaps the move delay.
 		if !c.start.mayWriteRecords && (pending.reason == reasonObservation || pending.reason == reasonMove) {
@@ -180,10 +181,6 @@ func (c *checker) executeActions(ctx context.Context) (wait, error) {
 			if c.laterWitnesses.waitForQueries(ctx); c.start.isBeyondDisk(c.laterWitnesses.getSeenSequence()) {
 				continue
 			}
-			if pending := c.stopLaterNodes(); pending.reason != "" {
-				return pending, nil
-			}
-			c.laterNodes.excludingVersion.Store(0)
 			return wait{}, c.admitProcess(ctx)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -215,7 +212,7 @@ func (c *checker) pauseRounds(ctx context.Context, pending wait) error {
 	}
 	c.waitErr.Store(&waitErr)
 	// The report of a clone would replace that of its original.
-	if !c.start.isMoved && pending.reason != reasonLaterNodes {
+	if !c.start.isMoved {
 		c.SetAwaitedNodes(pending.nodes, repositoryError)
 	}
 	if repositoryError == "" {
@@ -234,8 +231,14 @@ func (c *checker) logWait(pending wait, attributes ...any) {
 }
 
 func (c *checker) admitProcess(ctx context.Context) error {
-	if c.start.isBehind || c.isAcceptedInAdvance {
-		c.loadAbandonedVersion(ctx, c.Witness.GetStore(c.diskTopology))
+	if c.start.acceptanceNumber != 0 {
+		var givenUpNodes []base.NodeID
+		if !c.isAcceptedInAdvance {
+			givenUpNodes = c.start.selectByAnswer(mergeNodes(c.start.peers, c.start.voters), answerNone, answerQuarantined)
+		}
+		if err := c.timelines.StoreAcceptance(givenUpNodes, !c.start.isRecordRead[c.GetID()]); err != nil {
+			return err
+		}
 	}
 	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
 		c.HasCopiedDisk.Store(true)
@@ -286,7 +289,6 @@ func (c *checker) readRecords(ctx context.Context, store witness.Store, nodes []
 			c.start.handleRepositoryError(errs[index])
 		} else {
 			c.start.handleRecord(node, records[index])
-			c.recordedNodes = mergeNodes(c.recordedNodes, slices.Collect(maps.Keys(records[index].SeenSequences)))
 		}
 	}
 	c.ownAnswer.Store(uint32(c.start.getOwnAnswer()))

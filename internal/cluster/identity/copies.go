@@ -70,41 +70,43 @@ func (c *checker) askCopies(ctx context.Context, nodes []base.NodeID) []checkRes
 	return responses
 }
 
-// requireEntries passes the stored entries of later copies to the Host, and deletes those that no replica lacks, and
-// those of abandonedNodes. It returns the nodes that have the rest.
-func (c *checker) requireEntries(abandonedNodes []base.NodeID) (holders []base.NodeID, err error) {
-	required := maps.Clone(c.claims.getClaims().RequiredEntries)
+// requireEntries stores added, passes the stored entries of later copies to the Host, and deletes those that no replica
+// lacks, and those of abandonedNodes.
+func (c *checker) requireEntries(added map[base.NodeID][]rollback.EntryID, abandonedNodes []base.NodeID) error {
+	c.requirementMutex.Lock()
+	defer c.requirementMutex.Unlock()
+	required := map[base.NodeID][]rollback.EntryID{}
+	maps.Copy(required, c.claims.getClaims().RequiredEntries)
+	for node, entries := range added {
+		required[node] = slices.Concat(required[node], entries)
+	}
 	maps.DeleteFunc(required, func(node base.NodeID, _ []rollback.EntryID) bool { return slices.Contains(abandonedNodes, node) })
 	lacking := c.Host.RequireEntries(required)
 	for node, entries := range required {
 		required[node] = slices.DeleteFunc(slices.Clone(entries), func(entry rollback.EntryID) bool { return !slices.Contains(lacking, entry.Group) })
 	}
 	maps.DeleteFunc(required, func(_ base.NodeID, entries []rollback.EntryID) bool { return len(entries) == 0 })
-	return slices.Sorted(maps.Keys(required)), c.claims.updateClaims(func(claims *storedClaims) bool {
+	return c.claims.updateClaims(func(claims *storedClaims) bool {
 		isChanged := !maps.EqualFunc(claims.RequiredEntries, required, slices.Equal)
 		claims.RequiredEntries = required
 		return isChanged
 	})
 }
 
-// watchLaterCopies returns once the local replicas have the entries of holders. An acceptance gives up those of the
+// checkLaterCopies deletes the required entries that the local replicas have. With isAccepted it also gives up those of the
 // holders that are silent, so that their groups can elect a leader without them.
-func (c *checker) watchLaterCopies(holders []base.NodeID) {
-	for len(holders) > 0 && syncutil.Sleep(c.Context, system.RetryInterval) == nil {
-		isAccepted := hasAcceptance(c.Config.Directory)
-		ctx, cancel := context.WithTimeout(c.Context, system.CallTimeout)
-		_, errs := callNodes(holders, func(node base.NodeID) (uint64, error) { return processMethod.Call(ctx, c.Transport, node, struct{}{}) })
-		cancel()
-		silentNodes := filterNodes(holders, func(node base.NodeID) bool { return errs[slices.Index(holders, node)] != nil })
-		if !isAccepted && len(silentNodes) > 0 {
-			c.logWait(wait{reasonLaterCopy, silentNodes})
-			silentNodes = nil
-		}
-		var err error
-		if holders, err = c.requireEntries(silentNodes); err != nil {
-			c.Logger.Warn("cannot store the entries that later copies have", "error", err)
-		} else if isAccepted {
-			discardAcceptance(c.Config.Directory)
-		}
+func (c *checker) checkLaterCopies(isAccepted bool) error {
+	holders := slices.Sorted(maps.Keys(c.claims.getClaims().RequiredEntries))
+	if len(holders) == 0 {
+		return nil
 	}
+	ctx, cancel := context.WithTimeout(c.Context, system.CallTimeout)
+	defer cancel()
+	_, errs := callNodes(holders, func(node base.NodeID) (uint64, error) { return processMethod.Call(ctx, c.Transport, node, struct{}{}) })
+	silentNodes := filterNodes(holders, func(node base.NodeID) bool { return errs[slices.Index(holders, node)] != nil })
+	if !isAccepted && len(silentNodes) > 0 {
+		c.logWait(wait{reasonLaterCopy, silentNodes})
+		silentNodes = nil
+	}
+	return c.requireEntries(nil, silentNodes)
 }

@@ -9,5 +9,5 @@
 //  6. Rebuild (checker.go). An outdated disk is rebuilt unaided only at its node's listed address.
 //  7. First lease (records.go). The coordinator's record shows within seconds that all disks were rolled back.
 //  8. Callers (caller_check.go). Data comes only from listed directories, and nothing from a copy made under release 0.2.1.
-//  9. Later nodes (later_nodes.go). Nodes that an accepted disk does not know stop before it serves.
+//  9. Acceptance (acceptance.go). An accepted disk serves only under the rules of package timeline.
 package identity

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
@@ -32,10 +32,10 @@ type Guard struct {
 }
 
 // NewGuard returns the Guard of node, which must have passed CheckName.
-func NewGuard(node *system.Node) *Guard {
+func NewGuard(node *system.Node, timelines *timeline.Keeper) *Guard {
 	g, claims := &Guard{Node: node, addresses: newAddressBook(node)}, &claimStore{directory: node.Config.Directory}
 	g.checker = &checker{
-		Node: node, addresses: g.addresses, claims: claims, recorder: &recorder{Node: node, claims: claims},
+		Node: node, timelines: timelines, addresses: g.addresses, claims: claims, recorder: &recorder{Node: node, claims: claims},
 		checkExclusion: g.checkExclusion, warnings: map[waitReason]*rate.Sometimes{},
 	}
 	return g
@@ -68,6 +68,12 @@ func (g *Guard) LoadState() (err error) {
 	}
 	if cached := g.GetTopology(); cached != nil && g.Config.ClusterID != "" && cached.ClusterID != g.Config.ClusterID {
 		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster is %s", cached.ClusterID, g.Config.ClusterID)
+	}
+	if err := g.checker.timelines.LoadState(); err != nil {
+		return err
+	}
+	if err := g.checker.timelines.GetSupersession(); err != nil && !hasAcceptance(directory) {
+		return err
 	}
 	return storeName(g.Node)
 }
@@ -115,20 +121,13 @@ func (g *Guard) CheckDisk(ctx context.Context) error {
 	if err := g.checker.runRounds(ctx, !isNewNode || term != 0 || g.isCopy); err != nil {
 		return g.restrictRebuild(err)
 	}
-	holders, err := g.checker.requireEntries(nil)
-	if err != nil {
+	if err := g.checker.requireEntries(nil, nil); err != nil {
 		return err
 	}
 	g.IsChecking.Store(false)
 	g.Routines.Go(g.checker.recorder.recordProgress)
 	g.Routines.Go(g.checker.watchLaterWitnesses)
-	g.Routines.Go(func() {
-		g.checker.watchLaterCopies(holders)
-		// An acceptance during the node's run must not apply to a later start.
-		for syncutil.Sleep(g.Context, system.RetryInterval) == nil {
-			discardAcceptance(g.Config.Directory)
-		}
-	})
+	g.Routines.Go(g.checker.watchAcceptances)
 	g.Routines.Go(func() {
 		if err := g.Config.Directory.WatchPresence(g.Context); err != nil {
 			g.Fail(err)
@@ -184,7 +183,7 @@ func (g *Guard) CheckNotWaiting() error {
 	if err := g.checker.waitErr.Load(); err != nil {
 		return *err
 	}
-	return nil
+	return g.checker.timelines.CheckAcceptanceFinished()
 }
 
 // ResolveAddress returns the peer address of id, or "" if it is unknown.

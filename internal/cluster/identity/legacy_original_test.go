@@ -18,7 +18,7 @@ func TestVoterRenewsItsRecordBesideALegacyCoordinator(t *testing.T) {
 		node := system.NewNode(system.Config{}, datadir.Identity{}, nil)
 		node.SetID(voter)
 		node.ResetTopology(editor.Topology)
-		if isRenewing := NewGuard(node).checker.recorder.replacesLegacyClaims(); isRenewing != expected {
+		if isRenewing := newTestGuard(node).checker.recorder.replacesLegacyClaims(); isRenewing != expected {
 			t.Errorf("the voter renews its record beside a coordinator of cluster version %d: %t, expected %t", coordinatorVersion, isRenewing, expected)
 		}
 	}

@@ -18,10 +18,7 @@ func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error
 		return nil
 	}
 	isRevoked := slices.Contains(current.RevokedCertificates, system.ComputeCertificateID(certificate))
-	g.checker.laterNodes.recordCall(current, node)
 	switch {
-	case g.checker.laterNodes.isExcluded(current, node):
-		return fmt.Errorf("%w, because %w: %w", newExclusionError(node), errJoinedLater, system.ErrLost)
 	case slices.Contains(current.LostNodes, node):
 		return fmt.Errorf("%w: %w", newExclusionError(node), system.ErrLost)
 	case isRevoked && slices.Contains(current.RemovedNodes, node):

@@ -96,12 +96,15 @@ func (g *Guard) CheckRefusal(callErr error) error {
 	if refusal := g.addresses.refusal.Load(); refusal != nil {
 		callErr = errors.Join(callErr, *refusal)
 	}
+	if isRefusal, err := g.checker.timelines.CheckRefusal(callErr); err != nil {
+		discardAcceptance(g.Config.Directory) // It must not supersede the running cluster during a later outage.
+		return err
+	} else if isRefusal {
+		return nil
+	}
 	switch version := findRemovalVersion(callErr); {
 	case callErr == nil || !errors.Is(callErr, newExclusionError(g.GetID())):
 		return nil
-	case errors.Is(callErr, errJoinedLater):
-		// A restarted node would call the accepted disks again, which wait until it is silent.
-		_ = g.RecordDivergence(fmt.Errorf("%w: %w", errJoinedLater, system.ErrLost)) // If the write fails, the next refusal repeats it.
 	case errors.Is(callErr, system.ErrRemoved) && g.isRemovalIgnored(version):
 		if !errors.Is(callErr, system.ErrLost) {
 			return nil

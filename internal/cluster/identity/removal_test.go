@@ -83,7 +83,7 @@ func TestRemovalWithoutAVersionErasesNothing(t *testing.T) {
 	} {
 		directory, editor := createDataDirectory(t), topology.New("cluster", 1, "")
 		editor.ClusterVersion = test.clusterVersion
-		guard := NewGuard(system.NewNode(system.Config{Directory: directory}, datadir.Identity{}, nil))
+		guard := newTestGuard(system.NewNode(system.Config{Directory: directory}, datadir.Identity{}, nil))
 		guard.SetID(editor.AddNode(topology.Endpoint{}))
 		guard.ResetTopology(editor.Topology)
 		guard.Host = new(multiraft.Host)
@@ -93,20 +93,5 @@ func TestRemovalWithoutAVersionErasesNothing(t *testing.T) {
 		if !errors.Is(err, test.expected) || IsHandedOver(directory) {
 			t.Errorf("%s: CheckRefusal = %v and IsHandedOver = %t, expected %v and false", name, err, IsHandedOver(directory), test.expected)
 		}
-	}
-}
-
-func TestExcludedLaterNodeDoesNotStartAgain(t *testing.T) {
-	accepted := startTestServer(t, 1, 0, true)
-	accepted.checker.laterNodes.excludingVersion.Store(accepted.GetTopology().Version)
-	directory := createDataDirectory(t)
-	later := NewGuard(system.NewNode(system.Config{Directory: directory}, datadir.Identity{}, nil))
-	later.SetID(3)
-	later.ResetTopology(accepted.GetTopology())
-	if err := later.CheckRefusal(&transport.RemoteError{Causes: transport.ListErrorCodes(accepted.CheckPeer(3, nil))}); !errors.Is(err, system.ErrLost) {
-		t.Fatalf("CheckRefusal = %v, expected ErrLost", err)
-	}
-	if stored, err := directory.LoadIdentity(); err != nil || stored.Divergence == "" {
-		t.Errorf("stored identity = %+v with error %v, expected a divergence", stored, err)
 	}
 }

@@ -25,10 +25,6 @@ const (
 	reasonObservation      waitReason = "a peer is silent"
 	reasonLaterCopy        waitReason = "a later copy of a shard has writes that this disk lacks"
 	reasonUncheckedWitness waitReason = "a starting peer has seen a later state of this disk"
-	reasonLaterNodes       waitReason = "nodes that are silent, or that joined after the state of this disk, may still serve"
-	reasonLaterSearch      waitReason = "nodes may have joined after the state of this disk"
-	reasonLaterCoordinator waitReason = "a node that is silent, or that joined after the state of this disk, runs as the coordinator"
-	reasonLaterRepository  waitReason = "nodes that are silent, or that joined after the state of this disk, may use a repository that is unavailable"
 	reasonLaterGeneration  waitReason = "the disk was copied after a restore, and those of the system group before it"
 	reasonMove             waitReason = "the node has a new peer address"
 )
@@ -52,16 +48,6 @@ func (w wait) describe() string {
 			"run `stillpoint node accept-disk` on this node, which gives up those writes", w.nodes)
 	case w.reason == reasonUncheckedWitness:
 		awaited = fmt.Sprintf("until nodes %v have compared their own disks with the repository, or for %v", w.nodes, jointStartTimeout)
-	case w.reason == reasonLaterSearch:
-		awaited = "until it has searched the repository for them"
-	case w.reason == reasonLaterCoordinator:
-		awaited = "for an operator; stop the later nodes, and then run `stillpoint node accept-disk` again"
-	case w.reason == reasonLaterRepository:
-		awaited = "for that repository; mount or repair it, or, only if it is lost, keep those nodes stopped and run `stillpoint node accept-disk` again"
-	case w.reason == reasonLaterNodes && len(w.nodes) == 0:
-		awaited = "until they have stopped and their leases have ended; stop them if this lasts"
-	case w.reason == reasonLaterNodes:
-		awaited = fmt.Sprintf("until nodes %v have stopped and their leases have ended; stop them if this lasts", w.nodes)
 	case w.reason == reasonLaterGeneration:
 		awaited = "for an operator; the cluster continues from before the restore, so start this server on an empty data directory, or all nodes on later copies"
 	case w.reason == reasonObservation:
@@ -77,7 +63,7 @@ func (w wait) describe() string {
 		awaited = fmt.Sprintf("for nodes %v to confirm that its disk is current; start them, or, only if they are lost, "+
 			"run `stillpoint node accept-disk` on this node, which gives up any write that only they have", w.nodes)
 	}
-	if slices.Contains([]waitReason{reasonOtherProcess, reasonUnreachable, reasonObservation, reasonBehind, reasonJointRollback, reasonVotersBehind, reasonLaterCoordinator}, w.reason) {
+	if slices.Contains([]waitReason{reasonOtherProcess, reasonUnreachable, reasonObservation, reasonBehind, reasonJointRollback, reasonVotersBehind}, w.reason) {
 		awaited += "; if this is a copy of the cluster, stop the server and run `stillpoint node fork` instead"
 	}
 	return fmt.Sprintf("%s, so the node waits %s", w.reason, awaited)

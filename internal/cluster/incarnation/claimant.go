@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
@@ -30,8 +31,8 @@ var errReplaced = errors.New("`shard recover` has re-formed the system group fro
 type FenceChecker interface {
 	// IsSeparatedFrom reports whether coordinator may be running in another part of this cluster.
 	IsSeparatedFrom(coordinator base.NodeID) bool
-	// CheckExclusion fails if fence, from the store of current, forbids this cluster to serve.
-	CheckExclusion(current *topology.Topology, fence witness.Value) error
+	// CheckScopeChange fails if the repository forbids the history of current to serve, or does not answer within timeout.
+	CheckScopeChange(ctx context.Context, current *topology.Topology, timeout time.Duration) error
 }
 
 // Claimant claims incarnations during one coordinator term.
@@ -90,11 +91,11 @@ func (c *Claimant) runOperation(current *topology.Topology) (outcome result) {
 		outcome.err = c.putDocument(stateKey, c.core.state)
 	case operationSend:
 		outcome.newest, outcome.err = store.ClaimIncarnation(ctx, witness.Incarnation{
-			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), RecoveryTerm: c.core.recoveryTerm,
+			Claim: c.core.state.Claim, HolderID: c.holderID, Coordinator: node.GetID(), Timeline: current.GetTimeline(), RecoveryTerm: c.core.recoveryTerm,
 			Time: c.readGroupTime(), TopologyVersion: current.Version,
 		})
 	case operationLeave:
-		outcome.err = c.leaveScope(store, current)
+		outcome.err = c.leaveScope(current)
 	}
 	return outcome
 }
@@ -138,24 +139,23 @@ func (c *Claimant) putDocument(key string, contents any) error {
 	return c.term.Update(system.Update{Puts: []system.Put{{Key: key, Value: value}}})
 }
 
-func (c *Claimant) leaveScope(store witness.Store, current *topology.Topology) error {
-	// A new scope would free the replaced nodes from the fence of the recovery.
-	if c.core.isWinnerReformed(current.Version) && c.fenceChecker.IsSeparatedFrom(c.core.winner.Coordinator) {
+func (c *Claimant) leaveScope(current *topology.Topology) error {
+	winner := cmp.Or(c.core.winner.Timeline, current.ClusterID)
+	isClone := winner == current.GetTimeline()
+	isWinnerSuperseded := !isClone && witness.GetChain(current).HasTimeline(winner)
+	if err := c.fenceChecker.CheckScopeChange(c.term.Context(), current, requestTimeout); err != nil {
+		return err
+	}
+	// A recovery may take the incarnation over before the repository has its timeline or its fence.
+	if !isWinnerSuperseded && c.core.isWinnerReformed(current.Version) && c.fenceChecker.IsSeparatedFrom(c.core.winner.Coordinator) {
 		return errReplaced
 	}
-	// The same holds for the nodes that an accepted disk has abandoned.
-	fence, err := store.ReadValue(c.term.Context(), store.GetFenceName())
-	if fence.AbandonsTopology(current) {
-		return witness.ErrAbandoned
+	scope, _ := json.Marshal(witness.GetScope(current).NewSuccessor(fault.Now())) // Its times are within the range of JSON.
+	puts := []system.Put{{Key: witness.ScopeKey, Value: scope}}
+	if isClone {
+		puts = append(puts, timeline.NewCloneDocument(current))
 	}
-	if err != nil && !errors.Is(err, base.ErrCorrupt) {
-		return err
-	}
-	// It also holds after they have replaced or removed the author of the fence.
-	if err := c.fenceChecker.CheckExclusion(current, fence); err != nil {
-		return err
-	}
-	return c.putDocument(witness.ScopeKey, witness.GetScope(current).NewSuccessor(fault.Now()))
+	return c.term.Update(system.Update{Puts: puts})
 }
 
 // waitUntil returns once isDone, which runs with the mutex held, is true. isChanged is false in its first call.

@@ -11,8 +11,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -31,13 +33,13 @@ func startHolders(t *testing.T, current *topology.Topology) map[base.NodeID]*Hol
 		node.Transport.SetIdentity(current.ClusterID, listed.ID)
 		t.Cleanup(func() { node.Stop(); _ = node.Transport.Close() })
 		health.Listen(node, func() *health.Monitor { return nil })
-		holders[listed.ID] = NewHolder(node, health.NewProber(node))
+		holders[listed.ID] = NewHolder(node, health.NewProber(node), timeline.NewKeeper(node))
 	}
 	return holders
 }
 
-// The original has added no node, and restarts without the node whose accepted copy wrote the fence.
-func TestKnownIssueAcceptedCopyFencesAStoppedOriginalWhileOneNodeIsDown(t *testing.T) {
+// Release 0.3.1 has accepted a copy of the node that is down.
+func TestLegacyAcceptanceFenceAppliesWhileItsAuthorIsSilent(t *testing.T) {
 	const author, coordinator base.NodeID = 1, 2
 	editor := placementtest.NewTopology(5).Edit()
 	editor.RepositoryURL = t.TempDir()
@@ -47,7 +49,7 @@ func TestKnownIssueAcceptedCopyFencesAStoppedOriginalWhileOneNodeIsDown(t *testi
 	holder, store := holders[coordinator], holders[coordinator].Witness.GetStore(original)
 	// Each result of the coordinator's check is also its answer to a request for a lease.
 	checkFence := func() error {
-		holder.readReformFence(time.Now(), lateFenceReadTimeout)
+		holder.runHeadCheck(time.Now())
 		return (&Grantor{holder: holder}).GetFenceError()
 	}
 	// A node that stays out fails pings, and keeps its port.
@@ -56,15 +58,14 @@ func TestKnownIssueAcceptedCopyFencesAStoppedOriginalWhileOneNodeIsDown(t *testi
 		t.Fatalf("error without a fence = %v, expected nil", err)
 	}
 
-	if err := store.WriteAcceptanceFence(t.Context(), original.Version, system.ComputeVersionAfterCopy(original), author); err != nil {
+	if err := store.WriteValue(t.Context(), store.GetFenceName(), witness.NewFenceValue(system.ComputeVersionAfterCopy(original), 0, author)); err != nil {
 		t.Fatal(err)
 	}
-	violation := checkFence()
-	if violation != nil && !errors.Is(holder.askRepository(), errFenced) {
-		t.Fatalf("the coordinator refuses leases with %v, but the repository does not", violation)
+	if checkErr, leaseErr := checkFence(), holder.askRepository(); !errors.Is(checkErr, errFenced) || !errors.Is(leaseErr, errFenced) {
+		t.Fatalf("error of the coordinator = %v and of the repository = %v, expected errFenced", checkErr, leaseErr)
 	}
 
 	holders[author].StaysOut.Store(false)
 	testkit.WaitUntil(t, "the coordinator to grant leases once the author answers", func() bool { return checkFence() == nil })
-	testkit.ExpectFailure(t, violation, "^a restore or a recovery has replaced shards in this node's absence: node 1 has fenced these nodes ")
+
 }

@@ -24,7 +24,7 @@ const (
 	// fenceDuration also covers clock rates that differ by 5%, with a margin.
 	fenceDuration = leaseDuration*21/20 + 2*time.Second
 	// ReformedFenceDuration replaces it if the absent nodes may have a coordinator of their own.
-	ReformedFenceDuration = (maxReformCheckAge + leaseDuration) * 21 / 20
+	ReformedFenceDuration = (maxHeadCheckAge + leaseDuration) * 21 / 20
 )
 
 // fence says which nodes get no lease from the repository.
@@ -64,7 +64,7 @@ func (h *Holder) readFenceWithTimeout(ctx context.Context, current *topology.Top
 	store := h.Witness.GetStore(current).WithTimeout(timeout)
 	value, err := store.ReadValue(driver.WithStallTimeout(ctx, timeout), store.GetFenceName())
 	if value.AbandonsTopology(current) {
-		h.reformCheck.storeResult(time.Now(), witness.ErrAbandoned)
+		h.headCheck.storeResult(time.Now(), newRefusal(current, witness.ErrAbandoned))
 		return fence{}, witness.ErrAbandoned
 	}
 	published, scanErr := parseFence(value)
@@ -128,34 +128,18 @@ func (g *Grantor) FenceAbsentNodes(ctx context.Context, lostNodes []base.NodeID,
 
 // MaintainFence keeps the fence consistent with changes other than those that call FenceAbsentNodes.
 func (g *Grantor) MaintainFence() {
-	// The first lease of this term needs a check, which takes witness.Timeout if the repository hangs.
-	go func() { _ = g.CheckFence() }()
 	if g.GetTerm() == 1 {
 		// The first statement has the same effect, and init reports an unusable repository.
 		_ = g.holder.Witness.GetStore(g.GetTopology()).MarkCluster(g.Context())
 	}
 	var alignmentTime time.Time
-	var published witness.Successor
 	isPauseAligned := false
 	for syncutil.Sleep(g.Context(), system.RetryInterval) == nil {
 		g.fenceFormerRepositories(g.Context())
 		if time.Since(alignmentTime) >= fenceAlignmentInterval && g.alignFence() == nil {
 			alignmentTime, isPauseAligned = time.Now(), isPauseAligned || g.alignPause() == nil
 		}
-		published = g.publishSuccessor(published)
 	}
-}
-
-// publishSuccessor shows earlier disks the scope of a cluster that has left its first one, or has outlived an abandonment.
-// It returns what it has written, or else published, which is its last result.
-func (g *Grantor) publishSuccessor(published witness.Successor) witness.Successor {
-	current := g.GetTopology()
-	successor := witness.NewSuccessor(current)
-	isDue := !successor.HasSameFence(published) && (successor.Scope.ID != "" || g.holder.AbandonedVersion.Load() != 0)
-	if !isDue || !g.holder.Witness.IsOwner(current) || g.holder.Witness.GetStore(current).WriteSuccessor(g.Context(), successor) != nil {
-		return published
-	}
-	return successor
 }
 
 // alignFence publishes a re-forming of the system group, and leaves the fence of a history that the whole cluster
@@ -193,8 +177,11 @@ func (g *Grantor) fenceFormerRepositories(ctx context.Context) {
 		writes.Go(func() {
 			store := g.holder.Witness.GetStore(current).WithLocation(location)
 			// The fence is the first write, so that no other failure delays it.
-			if store.RequireFormerOwnership(ctx) != nil || g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil ||
-				store.WriteSuccessor(ctx, witness.NewSuccessor(current)) != nil {
+			if store.RequireFormerOwnership(ctx) != nil || g.writeFence(ctx, current, location) != nil || g.holder.WriteLastRecord(location) != nil {
+				return
+			}
+			// Another head there stems from earlier disks, which could not find this cluster.
+			if _, err := store.PublishChain(ctx, witness.GetChain(current)); err != nil && !errors.Is(err, witness.ErrHeadChanged) {
 				return
 			}
 			// After a failure, the next term publishes the fence again.

@@ -16,7 +16,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/incarnation"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // A node answers clients only for leaseDuration after the coordinator or the repository has confirmed that
@@ -35,9 +37,17 @@ var leaseMethod = transport.Method[leaseRequest, []byte]{Name: "cluster.lease"}
 type leaseRequest struct{ KnownVersion uint64 }
 
 var (
-	errNoLease = errors.New("neither the coordinator nor the repository confirms that this node's shards are current")
-	errFenced  = errors.New("a restore or a recovery has replaced shards in this node's absence")
+	errNoLease         = errors.New("neither the coordinator nor the repository confirms that this node's shards are current")
+	errTimelineWaiting = errors.New("the cluster has started a new timeline, and waits until the leases of the former one have ended")
+	errFenced          = errors.New("a restore or a recovery has replaced shards in this node's absence")
 )
+
+// lease applies only in the timeline in which it was requested.
+type lease struct {
+	timeline string
+	// expiry counts from Holder.originTime.
+	expiry time.Duration
+}
 
 // Holder maintains this node's lease.
 type Holder struct {
@@ -45,12 +55,13 @@ type Holder struct {
 	// WriteLastRecord shows a disk that still uses the former repository at location that the cluster has run on.
 	WriteLastRecord func(location string) error
 
-	prober      *health.Prober
-	reformCheck reformCheck
-	// expiryNanoseconds counts from originTime. mutex serializes its changes.
-	originTime        time.Time
-	expiryNanoseconds atomic.Int64
-	mutex             sync.Mutex
+	prober     *health.Prober
+	timelines  *timeline.Keeper
+	headCheck  headCheck
+	originTime time.Time
+	// lease is nil before the first renewal. mutex serializes its changes.
+	lease atomic.Pointer[lease]
+	mutex sync.Mutex
 	// missedPause holds the result of readMissedPause until the coordinator grants a lease.
 	missedPause atomic.Pointer[MissedPause]
 }
@@ -58,18 +69,19 @@ type Holder struct {
 // Grantor grants leases and publishes fences during one coordinator term.
 type Grantor struct {
 	*system.Coordinator
-	holder   *Holder
-	claimant *incarnation.Claimant
+	holder       *Holder
+	claimant     *incarnation.Claimant
+	timelineTerm *timeline.Term
 }
 
 // NewHolder returns a Holder without a lease.
-func NewHolder(node *system.Node, prober *health.Prober) *Holder {
-	return &Holder{Node: node, prober: prober, originTime: time.Now()}
+func NewHolder(node *system.Node, prober *health.Prober, timelines *timeline.Keeper) *Holder {
+	return &Holder{Node: node, prober: prober, timelines: timelines, originTime: time.Now()}
 }
 
 // BeginTerm returns the Grantor of term.
-func (h *Holder) BeginTerm(term *system.Coordinator, claimant *incarnation.Claimant) *Grantor {
-	return &Grantor{term, h, claimant}
+func (h *Holder) BeginTerm(term *system.Coordinator, claimant *incarnation.Claimant, timelineTerm *timeline.Term) *Grantor {
+	return &Grantor{term, h, claimant, timelineTerm}
 }
 
 // Listen serves requests for leases on peers. getGrantor returns nil unless this node is the coordinator.
@@ -81,14 +93,17 @@ func Listen(peers *transport.Transport, getGrantor func() *Grantor) {
 func (h *Holder) Start() {
 	h.Routines.Go(h.renewFromCoordinator)
 	h.Routines.Go(h.renewFromRepository)
-	h.Routines.Go(h.prepareReformChecks)
+	h.Routines.Go(h.repeatHeadChecks)
 	h.Routines.Go(h.reportMissingLease)
 }
 
-// CheckLease fails while this node has no lease.
+// CheckLease fails while this node has no lease, or its timeline waits for those of others.
 func (h *Holder) CheckLease() error {
-	if h.getRemainingTime() <= 0 {
+	switch {
+	case h.getRemainingTime() <= 0:
 		return errNoLease
+	case h.GetTopology().IsTimelineWaiting():
+		return errTimelineWaiting
 	}
 	return nil
 }
@@ -101,18 +116,30 @@ func (h *Holder) RenewIfExpired() {
 }
 
 func (h *Holder) getRemainingTime() time.Duration {
-	return time.Duration(h.expiryNanoseconds.Load()) - time.Since(h.originTime)
+	held := h.lease.Load()
+	if held == nil || !h.GetTopology().IsInTimeline(held.timeline) {
+		return -time.Since(h.originTime)
+	}
+	return held.expiry - time.Since(h.originTime)
 }
 
 // renewWith extends the lease from the start of confirm, if that succeeds.
 func (h *Holder) renewWith(confirm func() error) error {
-	expiry := time.Since(h.originTime) + leaseDuration
+	next := lease{h.GetTopology().GetTimeline(), time.Since(h.originTime) + leaseDuration}
 	if err := confirm(); err != nil {
 		return err
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.expiryNanoseconds.Store(max(h.expiryNanoseconds.Load(), int64(expiry)))
+	if err := h.timelines.CheckLeaseAllowed(); err != nil {
+		return err
+	}
+	if !h.GetTopology().IsInTimeline(next.timeline) {
+		return errors.New("the node has entered another timeline during the request")
+	}
+	if held := h.lease.Load(); held == nil || held.expiry < next.expiry {
+		h.lease.Store(&next)
+	}
 	return nil
 }
 
@@ -135,13 +162,14 @@ func (h *Holder) askCoordinator() error {
 
 func (h *Holder) askRepository() error {
 	current := h.GetTopology()
-	var pauseRead errgroup.Group
-	pauseRead.Go(func() error { return h.readMissedPause(current) })
+	var reads errgroup.Group
+	reads.Go(func() error { return h.readMissedPause(current) })
+	reads.Go(func() error { return cmp.Or(h.readHead(h.Context, current, witness.Timeout)) })
 	published, err := h.readFence(h.Context, current)
 	if err == nil && published.excludesNode(current, h.GetID()) {
 		err = errFenced
 	}
-	return cmp.Or(err, pauseRead.Wait())
+	return cmp.Or(err, reads.Wait())
 }
 
 func (h *Holder) renewFromCoordinator() {
@@ -156,7 +184,7 @@ func (h *Holder) renewFromCoordinator() {
 // start precedes the first check, and that of a new node is awaited, so that neither moves a leadership.
 func (h *Holder) reportMissingLease() {
 	for wasMissing := false; syncutil.Sleep(h.Context, leaseRetryInterval) == nil; {
-		isNewNode := h.Identity.ClusterID == "" && h.expiryNanoseconds.Load() == 0
+		isNewNode := h.Identity.ClusterID == "" && h.lease.Load() == nil
 		if isMissing := h.getRemainingTime() <= 0 && !isNewNode; isMissing != wasMissing {
 			h.Host.SetLeaseMissing(isMissing)
 			wasMissing = isMissing

@@ -89,6 +89,7 @@ func (r *Reconciler) waitForStagedInstallations() {
 func (r *Reconciler) reconcileReplicas() {
 	var reconciledVersion uint64
 	var generation base.Generation
+	var wereShardsSuspended bool
 	quarantine, hasLog := slices.Clone(r.Quarantine), r.Identity.HasLog
 	for redundancyChanged := r.unlisted.changes.Changes(); ; {
 		changed, current := r.Changes(), r.GetTopology()
@@ -100,6 +101,9 @@ func (r *Reconciler) reconcileReplicas() {
 		if current.Generation != generation {
 			r.waitForStagedInstallations()
 			generation = current.Generation
+		}
+		if areSuspended := r.AreShardsSuspended.Load(); areSuspended != wereShardsSuspended {
+			wereShardsSuspended, reconciledVersion = areSuspended, 0
 		}
 		var retry <-chan time.Time
 		if current.Version != reconciledVersion {
@@ -135,7 +139,7 @@ func (r *Reconciler) reconcileVersion(current *topology.Topology) error {
 	replicas := r.Host.ListReplicas()
 	for _, replica := range replicas {
 		if current.HasGroup(replica.Group) && current.GetShard(replica.Group.Shard()).FindReplica(r.GetID()) == replica.Replica {
-			r.Host.SetTarget(replica.Group, BuildTarget(current, replica.Group, r.GetID()))
+			r.setTarget(current, replica.Group)
 		}
 	}
 	suspended := r.suspendUnlistedReplicas(current, replicas)
@@ -164,6 +168,13 @@ func (r *Reconciler) reconcileVersion(current *topology.Topology) error {
 		err = workers.Wait() // It keeps returning the first error.
 	}
 	return err
+}
+
+// setTarget keeps the replica of a shard out of its group while system.Node.AreShardsSuspended is set.
+func (r *Reconciler) setTarget(current *topology.Topology, group base.GroupID) {
+	target := BuildTarget(current, group, r.GetID())
+	target.IsSuspended = group != base.SystemGroup && r.AreShardsSuspended.Load()
+	r.Host.SetTarget(group, target)
 }
 
 // saveLastCopy must precede the removal of the local replica of group.
@@ -206,7 +217,7 @@ func (r *Reconciler) applyChange(current *topology.Topology, change ReplicaChang
 	if err != nil {
 		return fmt.Errorf("change the replica of %v: %w", group, err)
 	}
-	r.Host.SetTarget(group, BuildTarget(current, group, r.GetID()))
+	r.setTarget(current, group)
 	return nil
 }
 
@@ -268,7 +279,7 @@ func (r *Reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	if err := r.installRecoveredState(group, shard, loader); err != nil {
 		return err
 	}
-	r.Host.SetTarget(group, BuildTarget(r.GetTopology(), group, r.GetID()))
+	r.setTarget(r.GetTopology(), group)
 	return nil
 }
 
@@ -300,7 +311,7 @@ func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState)
 	id := cached.FindToken(state.Identity.Token).ID
 	// A cluster that was rolled back to before the node joined has not assigned its id, or has given it to another node.
 	wasForgotten := id > current.LastNodeID || current.GetNode(id) != nil && current.GetNode(id).Token != state.Identity.Token
-	return wasForgotten || system.SpansStartFromCopies(cached.Version, current.Version) || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
+	return wasForgotten || cached.GetTimeline() != current.GetTimeline() || system.SpansStartFromCopies(cached.Version, current.Version) || slices.Contains(current.LostNodes, id) || cached.Generation != current.Generation ||
 		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm || hasLaterRecovery(current, cached, id)
 }
 

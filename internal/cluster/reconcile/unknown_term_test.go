@@ -41,15 +41,6 @@ func TestUnknownTermConfirmsAnErasureOnlyWithoutAStartFromCopies(t *testing.T) {
 	}
 }
 
-// A coordinator of release 0.3.0 skips no serials, and so gives that of the absent replica to the receiver of its next move.
-func TestKnownIssueUnknownTermConfirmsAnErasureAfterARollbackOfRelease030(t *testing.T) {
-	var violation error
-	if filterHistoryError(multiraft.ErrTermUnknown, &topology.Shard{LastSerial: 4}, base.NewReplicaID(4, 5)) == nil {
-		violation = errors.New("the replica is erased without a dump")
-	}
-	testkit.ExpectFailure(t, violation, "^the replica is erased without a dump$")
-}
-
 // A recovery of the system group skips as many serials of every shard as a start from copies does.
 func TestKnownIssueUnknownTermKeepsAReplicaAfterARecovery(t *testing.T) {
 	editor, replica := placementtest.NewTopology(3).Edit(), base.NewReplicaID(1, 1)

@@ -81,9 +81,15 @@ func (u *unlistedReplicas) isDiverged(replica unlistedReplica) bool {
 }
 
 // SuspendUnlistedReplicas keeps the local replicas that current has dropped from forming a second majority of their groups.
-// Call it before the host starts.
+// It also suspends the shards of an accepted disk. Call it before the host starts.
 func (r *Reconciler) SuspendUnlistedReplicas(current *topology.Topology) {
-	r.suspendUnlistedReplicas(current, r.Host.ListReplicas())
+	replicas := r.Host.ListReplicas()
+	for _, replica := range replicas {
+		if replica.Group != base.SystemGroup && r.AreShardsSuspended.Load() {
+			r.Host.SetTarget(replica.Group, multiraft.Target{IsSuspended: true})
+		}
+	}
+	r.suspendUnlistedReplicas(current, replicas)
 }
 
 func (r *Reconciler) suspendUnlistedReplicas(current *topology.Topology, replicas []multiraft.ReplicaStatus) (suspended []unlistedReplica) {

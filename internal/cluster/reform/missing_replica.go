@@ -2,6 +2,7 @@ package reform
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +18,11 @@ const replicaCreationTimeout = 15 * time.Second
 // CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It
 // needs no coordinator.
 func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
-	return waitForReplicas(ctx, s.GetTopology, s.queryInventories)
+	logs, err := waitForReplicas(ctx, s.GetTopology, s.queryInventories)
+	if err == nil && s.Timelines.WaitForAcceptances(ctx, slices.Collect(maps.Keys(logs))) {
+		return waitForReplicas(ctx, s.GetTopology, s.queryInventories)
+	}
+	return logs, err
 }
 
 // waitForReplicas repeats queryLogs until checkReplicasExist succeeds or replicaCreationTimeout ends, and returns its last result.

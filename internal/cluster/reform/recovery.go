@@ -17,6 +17,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/health"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -35,7 +36,8 @@ const deadLinkTimeout = 6 * time.Second
 // Service is one node's part in the re-forming of groups.
 type Service struct {
 	*system.Node
-	Prober *health.Prober
+	Prober    *health.Prober
+	Timelines *timeline.Keeper
 	// CheckInviter fails if current lacks a running member that has invited this node.
 	CheckInviter func(ctx context.Context, current *topology.Topology) error
 	// ListLocalLogs describes the replicas of this node.
@@ -218,31 +220,63 @@ func (s *Service) queryInventories(ctx context.Context) (map[base.NodeID][]Repli
 	return logs, nil
 }
 
-// ReformSystemGroup carries out the result of RecoveryPlan.SelectSystemGroup, which was made for current.
-func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan RecoveryPlan) error {
-	if err := s.checkCanFence(ctx, current); err != nil {
-		return err
+// ReformSystemGroup starts a timeline, and carries out the result of RecoveryPlan.SelectSystemGroup, which was made for current.
+// With ignoresRepository it also succeeds if the repository cannot record that timeline.
+func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan RecoveryPlan, ignoresRepository bool) error {
+	head, err := s.observeHead(ctx, current)
+	if errors.Is(err, errHeadRuns) {
+		return admin.Errorf(admin.ErrConflict, "%w", err)
+	} else if err != nil && !ignoresRepository && !errors.Is(err, witness.ErrNoRepository) {
+		return admin.Errorf(admin.ErrConflict, "%w; repair that repository, or keep the lost nodes stopped and give --ignore-repository", err)
 	}
+	var members []base.NodeID
+	for _, node := range current.Nodes {
+		if node.Mode != topology.ModeLost && !slices.Contains(plan.LostNodes, node.ID) {
+			members = append(members, node.ID)
+		}
+	}
+	branch, err := s.Timelines.StartBranch(ctx, current, head, members, witness.CauseRecovery, ignoresRepository)
+	if err != nil {
+		return admin.Errorf(admin.ErrConflict, "%w; run the command again", err)
+	}
+	editor := current.Edit()
+	branch.EditTopology(editor)
+	editor.Version = current.Version // handleReform compares it, and makes the edit part of the next version.
 	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
 	defer cancel()
-	_, err := system.CallAroundDeadLink(ctx, s.Node, plan.Shards[0].Node, reformMethod, newReformRequest(current, plan, s.Witness.HasHeldIncarnation(current)))
+	_, err = system.CallAroundDeadLink(ctx, s.Node, plan.Shards[0].Node, reformMethod, newReformRequest(editor.Topology, plan, s.Witness.HasHeldIncarnation(current)))
 	return err
 }
 
-// checkCanFence fails if a re-formed system group would lose the incarnation, and so could not fence the lost nodes.
-// The fence itself reports an unreachable repository.
-func (s *Service) checkCanFence(ctx context.Context, current *topology.Topology) error {
-	if s.Witness.HasHeldIncarnation(current) {
-		return nil
+var errHeadRuns = errors.New("a coordinator of this cluster still writes to the repository, so the lost nodes are running; " +
+	"stop them and run the command again, or, if these nodes are copies, stop them and run `stillpoint node fork`")
+
+// observeHead returns errHeadRuns if the survivors may be a copy of a cluster that runs.
+func (s *Service) observeHead(ctx context.Context, current *topology.Topology) (witness.Head, error) {
+	store := s.Witness.GetStore(current)
+	head, err := store.FindHead(ctx)
+	if err != nil {
+		return head, err
 	}
-	isQuiet, err := s.Witness.GetStore(current).ObserveIncarnation(ctx)
+	if head.Chain.GetHead() != witness.GetChain(current).GetHead() {
+		observed, err := s.Timelines.ObserveHead(ctx, current)
+		if observed.IsRunning {
+			err = errHeadRuns
+		}
+		if head = observed.Head; err != nil {
+			return head, err
+		}
+	}
+	if s.Witness.HasHeldIncarnation(current) {
+		return head, nil
+	}
+	isQuiet, err := store.ObserveIncarnation(ctx)
 	if isQuiet {
 		s.Witness.SetOwnedScope(witness.GetScope(current))
 	} else if err == nil {
-		return admin.Errorf(admin.ErrConflict, "a coordinator of this cluster still writes to the repository, so the lost nodes are running; "+
-			"stop them and run the command again, or, if these nodes are copies, stop them and run `stillpoint node fork`")
+		err = errHeadRuns
 	}
-	return nil
+	return head, err
 }
 
 // handleReform writes a topology that no system group has committed. That write is the only commit point:
@@ -257,7 +291,7 @@ func (s *Service) handleReform(_ context.Context, from base.NodeID, request refo
 	}
 	editor := planned.Edit()
 	request.Plan.EditTopology(editor)
-	excludeUnknownNodes(editor)
+	editor.ExcludeUnknownNodes()
 	return struct{}{}, s.ReplaceTopology(func(current *topology.Topology) (*topology.Topology, error) {
 		if status, _ := s.Host.GetStatus(base.SystemGroup); status.Leader != 0 || current.Version > planned.Version {
 			return nil, errors.New("the system group has changed since the recovery was planned")

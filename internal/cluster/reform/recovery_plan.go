@@ -19,9 +19,8 @@ import (
 const (
 	// RecoveryGap is added to the terms and the topology version.
 	RecoveryGap = 2 * kv.ReformedTermGap
-	// unknownNodeCount is added to the node ids, and unknownReplicaCount to the serial numbers of each
-	// group, when the system group is re-formed. Any other re-formed group skips its own serial numbers.
-	unknownNodeCount    = 2000
+	// unknownReplicaCount is added to the serial numbers of each group when the system group is re-formed. Any other
+	// re-formed group skips its own serial numbers.
 	unknownReplicaCount = 1 << 12
 )
 
@@ -371,14 +370,6 @@ func (p RecoveryPlan) EditTopology(editor *topology.Editor) {
 			}
 		})
 		editor.FinishMove(recovery.ID)
-	}
-}
-
-// excludeUnknownNodes marks the ids as lost that the lost system group may have given to further nodes.
-func excludeUnknownNodes(editor *topology.Editor) {
-	for range unknownNodeCount {
-		editor.LastNodeID++
-		editor.MarkAsLost(editor.LastNodeID)
 	}
 }
 

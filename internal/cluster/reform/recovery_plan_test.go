@@ -85,7 +85,7 @@ func TestRecoverySkipsWhatOnlyTheLostNodesMayKnow(t *testing.T) {
 		t.Errorf("recovery = %+v, expected a term above that of a restart at %v, and only the committed entries to count", shard, restartTime)
 	}
 	plan.EditTopology(editor)
-	excludeUnknownNodes(editor)
+	editor.ExcludeUnknownNodes()
 	// Nodes 4 and 5 may have received replicas, and nodes 6 and 7 may have joined.
 	for id := base.NodeID(2); id <= 7; id++ {
 		if !slices.Contains(editor.LostNodes, id) {

@@ -22,7 +22,7 @@ func ComputeVersionAfterCopy(current *topology.Topology) uint64 {
 // replaces that of a disk which was copied later than those of the system group.
 func (n *Node) supersedeLaterCopies(current *topology.Topology, isFork bool) *topology.Topology {
 	editor := current.Edit()
-	editor.SkipVersions(max(ComputeVersionAfterCopy(current), n.AbandonedVersion.Load()) - current.Version)
+	editor.SkipVersions(ComputeVersionAfterCopy(current) - current.Version)
 	for id := range editor.Groups {
 		// A new replica must not get the id of one that a later copy knows.
 		editor.UpdateShard(id, func(shard *topology.Shard) { shard.LastSerial += CopySerialGap })

@@ -34,8 +34,8 @@ type Node struct {
 	StaysOut atomic.Bool
 	// HasCopiedDisk is set from a start on a disk that was copied, forked or accepted, until this node's first term as coordinator.
 	HasCopiedDisk atomic.Bool
-	// AbandonedVersion is the topology version that the first topology after an accepted disk must exceed.
-	AbandonedVersion atomic.Uint64
+	// AreShardsSuspended is set while an accepted disk takes part only in the system group. NotifyWatchers follows its end.
+	AreShardsSuspended atomic.Bool
 	// IsRegistered is set once a coordinator has accepted this process.
 	IsRegistered atomic.Bool
 

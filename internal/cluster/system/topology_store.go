@@ -16,6 +16,9 @@ import (
 
 // topologyStore holds the latest topology that this node knows, and its cache file.
 type topologyStore struct {
+	// CheckAdoption must succeed before a topology of another timeline replaces current. It may be nil.
+	CheckAdoption func(current, next *topology.Topology) error
+
 	directory *datadir.Directory
 	id        atomic.Uint32
 	topology  atomic.Pointer[topology.Topology]
@@ -67,13 +70,27 @@ func (s *topologyStore) MergeTopology(delta, leaders []byte) error {
 	defer s.topologyMutex.Unlock()
 	next := s.GetTopology()
 	if len(delta) > 0 {
-		next, err = next.ApplyDelta(delta)
+		if next, err = next.ApplyDelta(delta); err == nil {
+			err = s.prepareAdoption(next)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	s.storeTopology(next.MergeLeaders(reports))
 	return nil
+}
+
+// prepareAdoption makes a change of the timeline durable before any use of next. The caller holds topologyMutex.
+func (s *topologyStore) prepareAdoption(next *topology.Topology) error {
+	current := s.GetTopology()
+	if current == nil || s.CheckAdoption == nil || current.GetTimeline() == next.GetTimeline() {
+		return nil
+	}
+	if err := s.CheckAdoption(current, next); err != nil {
+		return err
+	}
+	return s.SaveVersion(next)
 }
 
 // storeTopology publishes next. The caller holds topologyMutex.

@@ -123,6 +123,17 @@ func (e *Editor) MarkAsLost(id base.NodeID) {
 	}
 }
 
+// unknownNodeCount exceeds the number of nodes that can have joined another history.
+const unknownNodeCount = 2000
+
+// ExcludeUnknownNodes marks the ids as lost that another history may have given to further nodes.
+func (e *Editor) ExcludeUnknownNodes() {
+	for range unknownNodeCount {
+		e.LastNodeID++
+		e.MarkAsLost(e.LastNodeID)
+	}
+}
+
 // SetShard replaces the placement of id with shard, of which it takes ownership.
 func (e *Editor) SetShard(id base.ShardID, shard *Shard) {
 	shard.Version = e.Version

@@ -18,7 +18,13 @@ func (t *Topology) GetTimeline() string {
 	return t.ClusterID
 }
 
-// IsTimelineWaiting reports whether another timeline may still have leases, so that this one must have none.
+// IsInTimeline reports whether GetTimeline returns id. It does not allocate.
+func (t *Topology) IsInTimeline(id string) bool {
+	stored := t.Documents[TimelineKey]
+	return stored == nil && id == t.ClusterID || string(stored) == id
+}
+
+// IsTimelineWaiting reports whether another timeline may still have leases, so that this one must not serve.
 func (t *Topology) IsTimelineWaiting() bool {
 	_, isWaiting := t.Documents[TimelineWaitKey]
 	return isWaiting

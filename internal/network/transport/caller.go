@@ -15,6 +15,9 @@ type Credentials struct {
 	ForkID uint64
 	// Token identifies the data directory.
 	Token string
+	// Timeline is the result of topology.Topology.GetTimeline. PreparedTimelines has those that the node may enter next,
+	// separated by spaces. Releases up to 0.3.1 neither send nor read them.
+	Timeline, PreparedTimelines string
 }
 
 // Caller describes a handshake of a node that has this node's cluster id.
@@ -37,7 +40,10 @@ func (c Credentials) appendTo(body []byte) []byte {
 	} else {
 		body = binary.AppendUvarint(append(body, 1), c.ForkID)
 	}
-	return base.AppendBytes(body, []byte(c.Token))
+	for _, text := range [...]string{c.Token, c.Timeline, c.PreparedTimelines} {
+		body = base.AppendBytes(body, []byte(text))
+	}
+	return body
 }
 
 func readCredentials(decoder *base.Decoder) (credentials Credentials) {
@@ -47,8 +53,10 @@ func readCredentials(decoder *base.Decoder) (credentials Credentials) {
 	if decoder.Len() > 0 && decoder.ReadUint8() == 1 && decoder.Len() > 0 {
 		credentials.ForkID = decoder.ReadUvarint()
 	}
-	if decoder.Len() > 0 {
-		credentials.Token = string(decoder.ReadBytes())
+	for _, text := range [...]*string{&credentials.Token, &credentials.Timeline, &credentials.PreparedTimelines} {
+		if decoder.Len() > 0 {
+			*text = string(decoder.ReadBytes())
+		}
 	}
 	return credentials
 }

@@ -370,7 +370,7 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method", Credentials{"address", 3, "token"}}.encode(testVersions))
+	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method", Credentials{"address", 3, "token", "timeline", "prepared"}}.encode(testVersions))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body, err := readHandshake(bytes.NewReader(data))

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 var errTailDiscarded = errors.New("the returning node has discarded an acknowledged write that it has not saved")
@@ -79,16 +77,7 @@ func (l lostTail) resumePeer() error {
 	return errTailDiscarded
 }
 
-func (l lostTail) expectDiscardAfterRestart(witnesses []*scriptedNode) {
-	l.t.Helper()
-	var violation error
-	if !l.restartPeer(witnesses) {
-		violation = l.resumePeer()
-	}
-	testkit.ExpectFailure(l.t, violation, "^"+errTailDiscarded.Error()+"$")
-}
-
-// Each of the following known issues differs from one of these cases in one parameter.
+// After `node accept-disk`, the peer cannot connect at all. These comparisons protect it after a rollback that no witness has seen.
 func TestReturningPeerKeepsItsLastWriteAfterARollback(t *testing.T) {
 	if err := prepareLostTail(t, 3*time.Second, time.Second).resumePeer(); err != nil {
 		t.Errorf("frozen after it learned of the commit: %v", err)
@@ -96,18 +85,4 @@ func TestReturningPeerKeepsItsLastWriteAfterARollback(t *testing.T) {
 	if l := prepareLostTail(t, 3*time.Second, 0); !l.restartPeer(l.witnesses) {
 		t.Error("the restarted peer neither exits nor saves its tail")
 	}
-}
-
-func TestKnownIssueFrozenPeerDiscardsItsLastWriteAfterARollback(t *testing.T) {
-	testkit.ExpectFailure(t, prepareLostTail(t, 3*time.Second, 0).resumePeer(), "^"+errTailDiscarded.Error()+"$")
-}
-
-// Such a start waits, unless an operator accepts the disk, or a contact outside the shard answers.
-func TestKnownIssuePeerThatStartsWithoutARolledBackWitnessDiscardsItsLastWrite(t *testing.T) {
-	prepareLostTail(t, 3*time.Second, 0).expectDiscardAfterRestart(nil)
-}
-
-func TestKnownIssuePeerDiscardsItsLastWriteAfterARollbackToRecentCopies(t *testing.T) {
-	l := prepareLostTail(t, 0, 0)
-	l.expectDiscardAfterRestart(l.witnesses)
 }

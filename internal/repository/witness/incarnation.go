@@ -29,6 +29,8 @@ type Incarnation struct {
 	// HolderID is random, and the same in all claims of one term.
 	HolderID    string      `json:"holder_id"`
 	Coordinator base.NodeID `json:"coordinator"`
+	// Timeline is that of the coordinator. Releases up to 0.3.1 leave it empty.
+	Timeline string `json:"timeline,omitempty"`
 	// RecoveryTerm rises each time that `shard recover` re-forms the system group.
 	RecoveryTerm uint64 `json:"recovery_term,omitempty"`
 	// The cluster used this repository at Time, by the clock of the system group, and in TopologyVersion. Releases up to 0.3.0 leave both zero.
@@ -96,12 +98,16 @@ func (s Store) ObserveIncarnation(ctx context.Context) (isQuiet bool, err error)
 	if err != nil {
 		return false, err
 	}
-	quietClaim := s.client.quietClaim.Load()
+	quietClaim := s.client.observedClaim.Load()
+	if s.topology != nil {
+		quietClaim = s.client.quietClaim.Load()
+	}
 	wasQuiet := quietClaim != nil && *quietClaim == first.contents.Claim && first.damage == nil
 	remaining := ObservationDuration
 	if first.index == 0 && !s.client.MayHaveLegacyOriginal() || wasQuiet || s.hasStoppedMajority(ctx) {
 		remaining = 0
 	}
+	isObserved := remaining > 0
 	for remaining > 0 {
 		startTime := time.Now()
 		if err := syncutil.Sleep(ctx, observationReadInterval); err != nil {
@@ -113,7 +119,9 @@ func (s Store) ObserveIncarnation(ctx context.Context) (isQuiet bool, err error)
 		// A repository that delays this read for long may delay the claims of a running coordinator too.
 		remaining -= min(time.Since(startTime), 2*observationReadInterval)
 	}
-	s.client.quietClaim.Store(&first.contents.Claim)
+	if s.client.quietClaim.Store(&first.contents.Claim); isObserved {
+		s.client.observedClaim.Store(&first.contents.Claim)
+	}
 	return true, nil
 }
 

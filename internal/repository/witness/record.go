@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -80,20 +78,6 @@ func (s Store) ReadRecord(ctx context.Context, nodeToken string) (record Record,
 		return err
 	})
 	return record, err
-}
-
-// ListRecordTokens returns the tokens of the nodes that have a record of this release.
-func (s Store) ListRecordTokens(ctx context.Context) (tokens []string, err error) {
-	prefix := s.getPrefix() + "registers/" + s.getRecordName("")
-	err = s.runSession(ctx, func(s session) error {
-		return s.driver.List(s.ctx, prefix, func(name string, _ int64) error {
-			if token, _, _ := strings.Cut(strings.TrimPrefix(name, prefix), "/"); !strings.HasPrefix(token, RunRecordPrefix) {
-				tokens = append(tokens, token)
-			}
-			return nil
-		})
-	})
-	return slices.Compact(slices.Sorted(slices.Values(tokens))), err
 }
 
 // ClaimStart stores record if the node's last start accepts record.Start, and otherwise returns ErrSuperseded. It is

@@ -1,5 +1,5 @@
 // Package witness holds what the nodes of a cluster tell each other through the repository, which they can reach
-// without each other: the record of each node, fences, notices, successors and the incarnation.
+// without each other: the record of each node, fences, notices, timelines and the incarnation.
 //
 // Each is a register of numbered objects. A reader finds the newest by name, and a writer never deletes one.
 package witness
@@ -31,8 +31,6 @@ const (
 
 	clusterPrefix = "clusters/"
 	markerName    = "created"
-
-	maxFormerIDCount = 16
 )
 
 var (
@@ -54,22 +52,12 @@ type Scope struct {
 	MoveTime time.Time `json:"move_time,omitzero"`
 	// LossCount is how often the cluster has lost its incarnation.
 	LossCount int `json:"loss_count,omitempty"`
-	// FormerIDs are those of the last maxFormerIDCount scopes of the cluster, without the empty ID of its first.
-	FormerIDs []string `json:"former_ids,omitempty"`
 }
 
 // WithNewID returns s with another fence.
 func (s Scope) WithNewID() Scope {
-	if s.ID != "" {
-		s.FormerIDs = append(slices.Clone(s.FormerIDs[max(0, len(s.FormerIDs)+1-maxFormerIDCount):]), s.ID)
-	}
 	s.ID = rand.Text()
 	return s
-}
-
-// continuesScope reports whether s is former, or one of its successors.
-func (s Scope) continuesScope(former Scope) bool {
-	return former.ID == "" || s.ID == former.ID || slices.Contains(s.FormerIDs, former.ID)
 }
 
 // NewSuccessor returns the scope in which a cluster continues after it has lost the incarnation of s.
@@ -103,8 +91,9 @@ type Client struct {
 	uncertainIndexes sync.Map
 	// listedValues holds each Value that can no longer change, by objectKey.
 	listedValues sync.Map
-	// quietClaim is the incarnation of the last observation that found no holder.
-	quietClaim atomic.Pointer[Claim]
+	// quietClaim is the incarnation of the last observation that found no holder. observedClaim is that of the last
+	// one that did not rely on the stops of a topology's voters, which later nodes may have replaced.
+	quietClaim, observedClaim atomic.Pointer[Claim]
 	// ownedScope is the argument of the last SetOwnedScope.
 	ownedScope       atomic.Pointer[Scope]
 	ownershipChanges syncutil.Notifier

@@ -45,6 +45,8 @@ type Timeline struct {
 	Register   string `json:"register,omitempty"`
 	// Scope is the Scope.GetNumber of the incarnation that the timeline's coordinator claims.
 	Scope int64 `json:"scope,omitempty"`
+	// LegacyFence is set by a branch before base.FeatureTimelines. It names the fence that absent nodes of release 0.3.1 read.
+	LegacyFence string `json:"legacy_fence,omitempty"`
 }
 
 // Chain is the value of the register of timelines, oldest entry first. Only the timeline of its last entry, the head, may serve.

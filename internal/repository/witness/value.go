@@ -7,6 +7,8 @@ import (
 	"path"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // Value is the contents of a register that any coordinator may write.
@@ -18,6 +20,11 @@ type Value struct {
 
 // GetFenceName returns the name of the value that says which nodes get no lease from the repository.
 func (s Store) GetFenceName() string { return path.Join(s.scope.ID, "fence") }
+
+// NewFenceValue returns the fence of the coordinator author at the topology version.
+func NewFenceValue(version uint64, failureTimeMillis int64, author base.NodeID) Value {
+	return Value{Version: fmt.Sprintf("%020d-%d-%d", version, failureTimeMillis, author)}
+}
 
 // GetPauseName returns the name of the value that pauses the writes of nodes without a coordinator.
 func (s Store) GetPauseName() string { return fmt.Sprint("write-pause-", s.scope.GetNumber()) }

@@ -47,20 +47,23 @@ func TestSeed(t *testing.T) {
 	if !*isInProcess {
 		t.Skip("it needs a process of its own, which runSeed starts")
 	}
-	treatMutexWaitsAsIdle(t)
-	options := Options{
-		Seed: *seed, RoundCount: *roundCount, Actions: strings.FieldsFunc(*actionNames, func(r rune) bool { return r == ',' }),
-		Trace: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	options := Options{Seed: *seed, RoundCount: *roundCount, Actions: strings.FieldsFunc(*actionNames, func(r rune) bool { return r == ',' })}
+	if err := runInBubble(t, options, Run); err != nil {
+		t.Fatal(err)
 	}
+}
+
+// runInBubble returns the result of run, whose options have a trace to standard error. A process can call it once.
+func runInBubble(t *testing.T, options Options, run func(Options) error) error {
+	treatMutexWaitsAsIdle(t)
+	options.Trace = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	slog.SetDefault(slog.New(leveledHandler{options.Trace.Handler(), slog.LevelInfo}))
 	// Some package variables hold the real time of the process's start, which the simulated time must follow.
 	startTime, results := time.Now().Truncate(24*time.Hour).Add(48*time.Hour), make(chan error)
 	go synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(startTime))
-		results <- Run(options)
+		results <- run(options)
 		<-results // A wait on a channel from outside the bubble stops its clock until the process exits.
 	})
-	if err := <-results; err != nil {
-		t.Fatal(err)
-	}
+	return <-results
 }

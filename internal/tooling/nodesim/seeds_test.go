@@ -42,8 +42,12 @@ func TestRandomActions(t *testing.T) {
 	}
 }
 
-// runSeed runs TestSeed in a process of its own, and keeps the trace if it fails.
 func runSeed(t *testing.T, seed uint64, roundCount int, actions string) {
+	runProcess(t, "TestSeed", seed, roundCount, actions)
+}
+
+// runProcess runs the test testName in a process of its own, and keeps the trace if it fails.
+func runProcess(t *testing.T, testName string, seed uint64, roundCount int, actions string) {
 	t.Parallel()
 	if hasFailed.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
 		t.Skip("another seed has failed")
@@ -55,7 +59,7 @@ func runSeed(t *testing.T, seed uint64, roundCount int, actions string) {
 	defer trace.Close()
 	arguments := []string{fmt.Sprint("-seed=", seed), fmt.Sprint("-rounds=", roundCount), "-actions=" + actions}
 	command := exec.CommandContext(t.Context(), os.Args[0], append(arguments,
-		"-in-process", "-test.run=^TestSeed$", fmt.Sprintf("-test.timeout=%dm", 3+roundCount), "-test.gocoverdir="+flag.Lookup("test.gocoverdir").Value.String())...)
+		"-in-process", "-test.run=^"+strings.ReplaceAll(testName, "/", "$/^")+"$", fmt.Sprintf("-test.timeout=%dm", 3+roundCount), "-test.gocoverdir="+flag.Lookup("test.gocoverdir").Value.String())...)
 	// The simulated clock advances only when all goroutines wait, so further processors gain nothing.
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1"), trace
 	output, err := command.Output()

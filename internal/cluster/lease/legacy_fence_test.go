@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
 	"github.com/lirawell/stillpoint/internal/cluster/reform"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -34,16 +33,11 @@ func startExcludedHolder(t *testing.T) *Holder {
 	if err := errors.Join(store.MarkCluster(t.Context()), store.WriteValue(t.Context(), store.GetFenceName(), recoveryFence)); err != nil {
 		t.Fatal(err)
 	}
-	testkit.WaitUntil(t, "the cluster to be whole", holder.isClusterWhole)
 	return holder
 }
 
-// runCheck returns the result of a new check, without the wait for reformCheckInterval.
-func runCheck(t *testing.T, holder *Holder) error {
-	check, minStartTime := &holder.reformCheck, time.Now()
-	check.checkTime = time.Time{}
-	holder.startReformCheck()
-	testkit.WaitUntil(t, "the check to end", func() bool { return check.hasEndedCheck(minStartTime.Add(-time.Nanosecond)) && !check.isReading.Load() })
+func runCheck(holder *Holder) error {
+	holder.runHeadCheck(time.Now())
 	return (&Grantor{holder: holder}).GetFenceError()
 }
 
@@ -68,86 +62,51 @@ func setTopologyVersion(holder *Holder, version uint64) {
 
 func TestExclusionOutlastsTheRemovalOfItsAuthorAndAnOutageOfTheRepository(t *testing.T) {
 	holder := startExcludedHolder(t)
-	expectExclusion(t, "the first check", runCheck(t, holder))
-	expectExclusion(t, "the second check", runCheck(t, holder))
+	expectExclusion(t, "the first check", runCheck(holder))
+	expectExclusion(t, "the second check", runCheck(holder))
 	removeRepository(t, holder)
-	expectExclusion(t, "a check without the repository", runCheck(t, holder))
+	expectExclusion(t, "a check without the repository", runCheck(holder))
 }
 
 func TestWholeClusterThatIsExcludedKeepsItsScopeAndGrantsNoLease(t *testing.T) {
 	holder := startExcludedHolder(t)
-	holder.reformCheck.markAsEnded(time.Now())
-	expectExclusion(t, "CheckExclusion", holder.CheckExclusion(holder.GetTopology(), recoveryFence))
+	expectExclusion(t, "CheckScopeChange", holder.CheckScopeChange(t.Context(), holder.GetTopology(), witness.Timeout))
 	removeRepository(t, holder)
-	expectExclusion(t, "the next check", runCheck(t, holder))
+	expectExclusion(t, "the next check", runCheck(holder))
 }
 
 func TestRecoveredClusterServesWithoutTheAuthorOfItsFence(t *testing.T) {
 	holder := startExcludedHolder(t)
 	setTopologyVersion(holder, reform.RecoveryGap+100)
-	if err := errors.Join(runCheck(t, holder), holder.CheckExclusion(holder.GetTopology(), recoveryFence)); err != nil {
+	if err := errors.Join(runCheck(holder), holder.CheckScopeChange(t.Context(), holder.GetTopology(), witness.Timeout)); err != nil {
 		t.Fatalf("error at the version of the fence = %v, expected nil", err)
 	}
 }
 
 func TestExclusionOfAnOutdatedNodeEndsWithoutTheRepository(t *testing.T) {
 	holder := startExcludedHolder(t)
-	expectExclusion(t, "the check with the outdated topology", runCheck(t, holder))
+	expectExclusion(t, "the check with the outdated topology", runCheck(holder))
 	removeRepository(t, holder)
 	setTopologyVersion(holder, reform.RecoveryGap+100)
-	if err := runCheck(t, holder); err != nil {
+	if err := runCheck(holder); err != nil {
 		t.Fatalf("error at the version of the fence = %v, expected nil", err)
 	}
 }
 
-func TestKnownIssueRestartWithoutTheRepositoryForgetsAnExclusion(t *testing.T) {
-	holder := startExcludedHolder(t)
-	expectExclusion(t, "the check before the restart", runCheck(t, holder))
-	removeRepository(t, holder)
-	var violation error
-	if runCheck(t, NewHolder(holder.Node, holder.prober)) == nil {
-		violation = errors.New("the restarted coordinator grants leases")
-	}
-	testkit.ExpectFailure(t, violation, "^the restarted coordinator grants leases$")
-}
-
 // checkAcceptanceAfterRecovery returns the check of a recovered cluster, whose lost nodes are lostNodes, after survivorID has fenced it.
 // Soon after a recovery, the versions of the two sides are closer than reform.RecoveryGap/2.
-func checkAcceptanceAfterRecovery(t *testing.T, failureTimeMillis int64, lostNodes ...base.NodeID) error {
+func checkAcceptanceAfterRecovery(t *testing.T, lostNodes ...base.NodeID) error {
 	holder := startExcludedHolder(t)
 	current := *holder.GetTopology()
 	current.Version, current.LostNodes = reform.RecoveryGap+100, lostNodes
 	holder.ResetTopology(&current)
 	store := holder.Witness.GetStore(&current)
-	if err := store.WriteValue(t.Context(), store.GetFenceName(), witness.NewFenceValue(current.Version+1<<16, failureTimeMillis, survivorID)); err != nil {
+	if err := store.WriteValue(t.Context(), store.GetFenceName(), witness.NewFenceValue(current.Version+1<<16, 0, survivorID)); err != nil {
 		t.Fatal(err)
 	}
-	return runCheck(t, holder)
+	return runCheck(holder)
 }
 
 func TestAcceptanceOfALostNodeExcludesTheRecoveredCluster(t *testing.T) {
-	expectExclusion(t, "the check after the acceptance", checkAcceptanceAfterRecovery(t, 0, survivorID))
-}
-
-// The lost node has recovered the system group too, and its fence has a failure time.
-func TestKnownIssueSecondRecoveryDoesNotExcludeTheFirstSurvivor(t *testing.T) {
-	var violation error
-	if checkAcceptanceAfterRecovery(t, 1000, survivorID) == nil {
-		violation = errors.New("the first survivor grants leases")
-	}
-	testkit.ExpectFailure(t, violation, "^the first survivor grants leases$")
-}
-
-// The first survivor has published its last fence while no node was down, and the second recovery has a lower version.
-func TestKnownIssueFenceOfTheFirstSurvivorExcludesASecondRecovery(t *testing.T) {
-	published := newFence(placementtest.NewTopology(int(survivorID)))
-	testkit.ExpectFailure(t, checkAcceptanceAfterRecovery(t, published.failureTimeMillis, survivorID), "node 4 has fenced these nodes")
-}
-
-func TestKnownIssueAcceptanceSoonAfterARecoveryExcludesOnlyThroughALostNode(t *testing.T) {
-	var violation error
-	if checkAcceptanceAfterRecovery(t, 0) == nil {
-		violation = errors.New("the recovered coordinator grants leases")
-	}
-	testkit.ExpectFailure(t, violation, "^the recovered coordinator grants leases$")
+	expectExclusion(t, "the check after the acceptance", checkAcceptanceAfterRecovery(t, survivorID))
 }

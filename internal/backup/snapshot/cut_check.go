@@ -93,6 +93,7 @@ func (r *checkResult) hasDamage() bool { return r.damage.paths != nil || reposit
 
 // inspectCut lists the packs of manifest, and has the nodes read its pieces. It changes nothing.
 func (c *coordinator) inspectCut(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope) checkResult {
+	store = cacheSmallTables(store, manifest)
 	var listed checkResult
 	var listing sync.WaitGroup
 	startTime := time.Now()
@@ -137,6 +138,14 @@ func hasLargeTables(manifest repository.Manifest) bool {
 	return byteCount > maxAwaitedTableBytes
 }
 
+// cacheSmallTables returns a client for one check of manifest. It reads all small tables in one round trip, and only once.
+func cacheSmallTables(store *repository.Repository, manifest repository.Manifest) *repository.Repository {
+	if hasLargeTables(manifest) {
+		return store
+	}
+	return store.WithCache(2 * maxAwaitedTableBytes)
+}
+
 // listNeededTables returns the shard tables of manifest and of its ancestors.
 func listNeededTables(manifest repository.Manifest) (tables []repository.TableReference) {
 	for cut := &manifest; cut != nil; cut = cut.Parent {
@@ -165,7 +174,7 @@ func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.R
 // checkPacksOfPoint is the check of checkPointObjects. It sets the time of the next one.
 func (c *coordinator) checkPacksOfPoint(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
 	startTime := c.getMonotonicTime()
-	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, checkScope{}, maxPresenceCheckDuration)
+	missing, isComplete, err := findMissingPacksInTime(ctx, cacheSmallTables(store, manifest), manifest, checkScope{}, maxPresenceCheckDuration)
 	listingInterval := pointListingInterval
 	if driver.IsS3(c.getHeader().Repository) {
 		listingInterval = billedListingInterval

@@ -81,7 +81,7 @@ func (c *coordinator) startEarlyCheck(attemptID string) *earlyCheck {
 			}
 			return int(shard) > len(stored.DecidedIndexes) || stored.DecidedIndexes[shard-1] == 0
 		}
-		check.result = c.findCorruptPacksInTime(ctx, store, *head.Manifest, scope)
+		check.result = c.findCorruptPacksInTime(ctx, cacheSmallTables(store, *head.Manifest), *head.Manifest, scope)
 	}()
 	return check
 }

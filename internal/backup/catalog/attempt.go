@@ -23,8 +23,12 @@ const (
 	CauseRecovering barrier.Cause = "recovering"
 )
 
-// maxPointDelay is how long a running recovery point may delay a request.
-const maxPointDelay = 3 * time.Second
+const (
+	// maxRequestWait is how long a request waits for a recovery point to finish its export. Its own attempt then replaces that.
+	maxRequestWait = 100 * time.Millisecond
+	// maxPointDelay, from the start of the point, replaces it without base.FeatureFastCommit.
+	maxPointDelay = 3 * time.Second
+)
 
 type step uint8
 
@@ -112,17 +116,27 @@ func (r *attemptRunner) getRunDeadline() time.Duration {
 		return barrier.Never // The retries of the next statement notice when the repository has returned.
 	case r.step == stepIdle:
 		return max(r.retries.nextStartTime, r.points.getPointDeadline(r.chains.areMergesFinished()))
-	case r.step == stepBarrier && r.point != nil && hasRequest:
-		return min(r.coordinator.GetDeadline(), r.start.Monotonic+maxPointDelay)
 	case r.step == stepBarrier:
-		return r.coordinator.GetDeadline()
+		return min(r.coordinator.GetDeadline(), r.getPointReplacementTime())
 	default:
 		return barrier.Never
 	}
 }
 
+// getPointReplacementTime returns when the running recovery point gives way to a request, or barrier.Never.
+func (r *attemptRunner) getPointReplacementTime() time.Duration {
+	switch {
+	case r.step != stepBarrier || r.point == nil || r.requestTime == barrier.Never:
+		return barrier.Never
+	case r.cluster.Version.Supports(base.FeatureFastCommit):
+		return r.requestTime + maxRequestWait
+	default:
+		return r.start.Monotonic + maxPointDelay
+	}
+}
+
 func (r *attemptRunner) advanceRun() {
-	if r.step == stepBarrier && r.point != nil && r.now.Monotonic >= r.start.Monotonic+maxPointDelay && r.catalog.countPendingRequests() > 0 {
+	if r.now.Monotonic >= r.getPointReplacementTime() {
 		r.cancelAttempt("a snapshot replaces the recovery point")
 	}
 	if r.step == stepIdle && r.now.Monotonic >= r.getRunDeadline() {

@@ -235,6 +235,8 @@ type Attempt struct {
 	Generation  base.Generation `json:"generation"`
 	ShardCount  int             `json:"shard_count"`
 	MemberCount int             `json:"member_count"`
+	// LateLeaderCount is the number of members for which their followers have confirmed ACQUIRE.
+	LateLeaderCount int `json:"late_leader_count,omitempty"`
 	// IsRecoveryPoint is set if the attempt serves only requests with PointRequestPrefix.
 	IsRecoveryPoint bool `json:"is_recovery_point,omitempty"`
 	// BaseID is the snapshot or recovery point whose chains this attempt extends.

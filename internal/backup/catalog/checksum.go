@@ -9,7 +9,7 @@ func (m *Manager) OnChecksumRoundEnded(now Clock, status *barrier.Status, mayBla
 	m.now = now
 	m.attempts.refreshCluster()
 	if status.GetPhase() != barrier.PhasePrepare || status.Failure.Cause == barrier.CauseHoldRate {
-		m.attempts.retries.nextStartTime = max(m.attempts.retries.nextStartTime, now.Monotonic+barrier.MinHoldInterval+holdIntervalMargin)
+		m.attempts.retries.waitForHoldInterval(now.Monotonic)
 	}
 	if status.Failure != nil && mayBlame {
 		m.attempts.retries.blameMember(*status.Failure, status.GetPhase())

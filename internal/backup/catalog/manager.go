@@ -146,7 +146,7 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 		m.recordPolicy("")
 	}
 	if c.LastNumber > 0 {
-		m.attempts.retries.nextStartTime = now.Monotonic + barrier.MinHoldInterval // The predecessor may just have held writes.
+		m.attempts.retries.waitForHoldInterval(now.Monotonic) // The predecessor may just have held writes.
 		m.attempts.points.pointAttemptCount = 0
 		m.cleanup.scheduleReclaim()
 	}

@@ -117,8 +117,8 @@ func (q requestQueue) isExhausted(request *Request) bool {
 		switch attempt := &attempts[index]; {
 		case attempt.Cause == barrier.CauseRepository:
 			repositoryFailureCount++
-		case attempt.MemberCount > 0 && (attempt.Cause == barrier.CauseSlowMember || attempt.Cause == barrier.CauseHoldBroken):
-			delayedCount++ // Every shard had a leader, so another attempt can succeed without any repair.
+		case attempt.isDelayed():
+			delayedCount++
 		}
 	}
 	if strings.HasPrefix(request.ID, SafetyRequestPrefix) && repositoryFailureCount > 0 {

@@ -12,6 +12,11 @@ import (
 const (
 	initialBackoff = 50 * time.Millisecond
 	maxBackoff     = 2 * time.Second
+	// The first maxQuickRetryCount retries after a delay wait only initialBackoff. The later ones back off, so that the
+	// attempts of a request outlast an overload of a few minutes.
+	maxQuickRetryCount = 20
+	// exportRetryInterval separates the holds of attempts that a repository or a disk fails, because few of those end a request.
+	exportRetryInterval = time.Second
 	// holdIntervalMargin covers differences in clock rate and a late ACQUIRE of an aborted attempt.
 	holdIntervalMargin = 10 * time.Millisecond
 	// markBlameCount is the number of aborts, with no successful cut between them, that mark a member.
@@ -31,9 +36,10 @@ var markDurations = map[barrier.Cause]time.Duration{
 // retryPolicy delays the next attempt after a failure, and finds the members at fault.
 type retryPolicy struct {
 	*termState
-	random        *rand.Rand
-	nextStartTime time.Duration
-	backoff       time.Duration
+	random          *rand.Rand
+	nextStartTime   time.Duration
+	backoff         time.Duration
+	quickRetryCount int
 	// blames holds the member at fault for each abort since the last successful cut.
 	blames []base.NodeID
 	// exportFailureCount is the number of exports in a row that have failed on exportFailureNode.
@@ -41,23 +47,50 @@ type retryPolicy struct {
 	exportFailureCount int
 }
 
-// planNextStart applies the jittered backoff, and keeps members from being asked to hold twice
-// within barrier.MinHoldInterval.
+// isDelayed reports whether the attempt failed although every shard had a leader, so that another can succeed without any repair.
+func (a *Attempt) isDelayed() bool {
+	return a.MemberCount > 0 && (a.Cause == barrier.CauseSlowMember || a.Cause == barrier.CauseHoldBroken)
+}
+
+// waitForHoldInterval keeps legacy members from being asked to hold twice within barrier.MinHoldInterval. In a later
+// version, the barrier's coordinator waits for the members by itself.
+func (r *retryPolicy) waitForHoldInterval(lastHoldTime time.Duration) {
+	if !r.config.GetCluster().Version.Supports(base.FeatureFastCommit) {
+		r.nextStartTime = max(r.nextStartTime, lastHoldTime+barrier.MinHoldInterval+holdIntervalMargin)
+	}
+}
+
+// planNextStart sets the earliest time of the attempt that follows ended.
 func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
 	if ended.coordinator != nil && !attempt.BarrierTime.IsZero() {
-		lastHoldStart := r.now.Monotonic
+		lastHoldTime := r.now.Monotonic
 		if !attempt.CutTime.IsZero() {
-			lastHoldStart = ended.start.Monotonic + attempt.CutTime.Sub(ended.start.Wall)
+			lastHoldTime = ended.start.Monotonic + attempt.CutTime.Sub(ended.start.Wall)
 		}
-		r.nextStartTime = lastHoldStart + barrier.MinHoldInterval + holdIntervalMargin
+		r.waitForHoldInterval(lastHoldTime)
+		if attempt.Cause == barrier.CauseRepository || attempt.Cause == barrier.CauseStorage {
+			r.nextStartTime = max(r.nextStartTime, lastHoldTime+exportRetryInterval)
+		}
 	}
-	if attempt.State.HasCut() || r.catalog.countPendingRequests() == 0 {
-		r.backoff = 0
-		return
+	isFast, hasRequest := r.cluster.Version.Supports(base.FeatureFastCommit), r.catalog.countPendingRequests() > 0
+	switch {
+	case isFast && !hasRequest && attempt.isDelayed():
+		r.backoff, r.quickRetryCount = 0, 0
+		r.addJitteredDelay(initialBackoff)
+	case attempt.State.HasCut() || !hasRequest || isFast && ended.point != nil:
+		r.backoff, r.quickRetryCount = 0, 0
+	case isFast && attempt.isDelayed() && r.quickRetryCount < maxQuickRetryCount:
+		r.quickRetryCount++
+		r.addJitteredDelay(initialBackoff)
+	default:
+		r.backoff = min(max(2*r.backoff, initialBackoff), maxBackoff)
+		r.addJitteredDelay(r.backoff)
 	}
-	r.backoff = min(max(2*r.backoff, initialBackoff), maxBackoff)
-	// The jitter comes on top of the hold interval, or retries could lock on to a periodic stall.
-	r.nextStartTime = max(r.nextStartTime, r.now.Monotonic) + r.backoff/2 + time.Duration(r.random.Int64N(int64(r.backoff)))
+}
+
+// addJitteredDelay adds to any other wait, or retries could lock on to a periodic stall.
+func (r *retryPolicy) addJitteredDelay(meanDelay time.Duration) {
+	r.nextStartTime = max(r.nextStartTime, r.now.Monotonic) + meanDelay/2 + time.Duration(r.random.Int64N(int64(meanDelay)))
 }
 
 // blameMember marks a member after repeated aborts.

@@ -14,6 +14,9 @@ type PhaseTiming struct {
 	// StartMillis is relative to the attempt's StartTime.
 	StartMillis    float64 `json:"start_ms"`
 	DurationMillis float64 `json:"duration_ms"`
+	// MedianMillis and P90Millis describe the answers that the phase has waited for. Those of CUT describe the holds.
+	MedianMillis float64 `json:"median_ms,omitempty"`
+	P90Millis    float64 `json:"p90_ms,omitempty"`
 	// Slowest lists the last members to answer, slowest first.
 	Slowest []MemberTiming `json:"slowest,omitempty"`
 	// Steps divides COMMIT.
@@ -74,11 +77,13 @@ func (r *attemptRunner) describeProgress(now Clock, attempt *Attempt) {
 	status := r.coordinator.GetStatus()
 	attempt.Phase, attempt.MemberCount, attempt.MaxHoldMillis = status.GetPhase(), status.MemberCount, convertToMillis(status.LongestHold.Duration)
 	attempt.ExportedShardCount, attempt.ProcessedBytes, attempt.TotalBytes = status.PieceCount, status.ProcessedBytes, max(status.TotalBytes, status.ProcessedBytes)
+	attempt.LateLeaderCount = status.LateLeaderCount
 	attempt.Phases, attempt.PendingMembers = make([]PhaseTiming, len(status.Phases)), r.coordinator.ListPendingMembers()
 	endTime := now.Monotonic
 	for index, phase := range slices.Backward(status.Phases) {
 		offset := phase.StartTime - r.start.Monotonic
-		timing := PhaseTiming{Phase: phase.Phase, StartMillis: convertToMillis(offset), DurationMillis: convertToMillis(endTime - phase.StartTime)}
+		timing := PhaseTiming{Phase: phase.Phase, StartMillis: convertToMillis(offset), DurationMillis: convertToMillis(endTime - phase.StartTime),
+			MedianMillis: convertToMillis(phase.Median), P90Millis: convertToMillis(phase.P90)}
 		for _, member := range phase.Slowest {
 			timing.Slowest = append(timing.Slowest, MemberTiming{Node: member.Node, DurationMillis: convertToMillis(member.Duration)})
 		}

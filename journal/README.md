@@ -16,6 +16,7 @@ Each file records one decision: the problem, the options with their figures, and
 
 - [Continuous backup](continuous-backup.md)
 - [Incremental export](incremental-export.md)
+- [From the request to COMPLETE in a second](fast-commit.md)
 - [A change log with values](change-log.md)
 - [The speed of a full copy](first-copy.md)
 - [Backup on dense nodes](backup-on-dense-nodes.md)

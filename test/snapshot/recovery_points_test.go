@@ -163,6 +163,7 @@ func TestExpiredPointsAreCollectedExceptAHeldOne(t *testing.T) {
 		writeVersion(version)
 	}
 	c.runDeletion("prune")
+	c.MustRunAdmin("snapshot", "retention", "--recovery-window", "1h") // Otherwise the oldest point can expire while it is read.
 	if _, err := c.VerifySnapshot(t.Context(), c.listPoints()[0].ID); err != nil {
 		t.Errorf("the oldest point is unreadable: %v", err)
 	}

@@ -1,8 +1,9 @@
 package mutation
 
 var (
-	barrierTests = []string{"./internal/backup/barrier"}
-	catalogTests = []string{"./internal/backup/catalog"}
+	barrierTests    = []string{"./internal/backup/barrier"}
+	lateLeaderTests = []string{"./internal/tooling/simulator", "-run", "TestCutsAreInstantsBesideLateLeaders"}
+	catalogTests    = []string{"./internal/backup/catalog"}
 )
 
 func init() {
@@ -25,8 +26,8 @@ func init() {
 		{"last snapshots of retention", "internal/backup/catalog/retention.go", "max(r.KeepLast, 1)", "max(r.KeepLast-1, 1)", simulatorTests},
 		{"exclusion of a damaged chain", "internal/backup/catalog/chain_reset.go", "DecidedIndexes[index] != 0 && isDamaged(", "DecidedIndexes[index] == 0 && isDamaged(", simulatorTests},
 		{"abort of an attempt on a reset chain", "internal/backup/catalog/chain_reset.go", "\tr.cancelAttempt(reason)\n", "", catalogTests},
-		{"apply gate", "internal/backup/barrier/member.go", "if len(leaderships) == 0 {", "if true {", simulatorTests},
-		{"pin before a tagged batch", "internal/replication/multiraft/barrier_tag.go", "t.barrierTag = tag", "t.barrierTag = nil", simulatorTests},
+		{"apply gate", "internal/backup/barrier/member.go", "if len(leaderships) == 0 {", "if true {", lateLeaderTests},
+		{"pin before a tagged batch", "internal/replication/multiraft/barrier_tag.go", "t.barrierTag = tag", "t.barrierTag = nil", lateLeaderTests},
 		{"stand-in's log sequence", "internal/backup/barrier/coordinator_cut.go", " && report.LogSequences[node] <= confirmation.logSequence", " && confirmation.logSequence > 0", barrierTests},
 		{"stand-ins' membership", "internal/backup/barrier/coordinator_cut.go", " || !pin.Membership.hasSameVoters(prepared)", "", barrierTests},
 		{"hold budget", "internal/backup/barrier/window.go", "allowance -= max(", "_ = max(", barrierTests},

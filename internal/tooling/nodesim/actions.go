@@ -34,6 +34,7 @@ var actions = []action{
 	{"partition", kindFault, partitionNetwork},
 	{"dead-link", kindFault, blockLink},
 	{"slow-network", kindFault, delayLinks},
+	{"late-leader", kindFault, stallDuringSnapshots},
 	{"reset-connections", kindFault, resetConnections},
 	{"stall-disk", kindFault, stallDisk},
 	{"fill-disk", kindFault, fillDisk},

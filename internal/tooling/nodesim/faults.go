@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lirawell/stillpoint/internal/tooling/nodesim/device"
 )
 
@@ -127,6 +129,27 @@ func delayLinks(r *round, random *rand.Rand) error {
 	host, delay := r.drawMachine(random).host, drawDuration(random, time.Millisecond, 500*time.Millisecond)
 	r.Trace.Info("delaying links", "host", host, "max_delay", delay)
 	return holdFault(random, r.network.AddFault(device.LinkFault{Selects: selectBoundary(host), MaxDelay: delay}))
+}
+
+// stallDuringSnapshots withholds the input of one server for most of the time, so that its followers stand in for it.
+func stallDuringSnapshots(r *round, random *rand.Rand) error {
+	host := r.drawMachine(random).host
+	r.Trace.Info("stalling a server during snapshots", "host", host)
+	for range 5 {
+		var request errgroup.Group
+		requestRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		request.Go(func() error { return createSnapshot(r, requestRandom) })
+		for range 12 {
+			remove := r.network.AddFault(device.LinkFault{Selects: func(link device.Link) bool { return link.To == host && link.From != host }, IsBlocked: true})
+			time.Sleep(drawDuration(random, 20*time.Millisecond, 90*time.Millisecond))
+			remove()
+			time.Sleep(drawDuration(random, time.Millisecond, 5*time.Millisecond))
+		}
+		if err := request.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func resetConnections(r *round, random *rand.Rand) error {

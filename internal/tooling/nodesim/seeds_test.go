@@ -22,6 +22,7 @@ var scenarios = []struct {
 }{
 	{"crashes", "kill,restart,power-loss,power-loss-all,power-loss-at-upload,snapshot,move-shard,large-values,snapshot-without-node", 1},
 	{"partitions", "partition,dead-link,slow-network,reset-connections,snapshot,drain,replace-node,pause-writes,session,straggler", 2},
+	{"late-leaders", "late-leader,snapshot", 5},
 	{"repository", "fail-repository,slow-repository,kill,snapshot,cancel-snapshot,delete-snapshot,prune,scrub,settings,damage-pack", 3},
 	{"disks", "stall-disk,fill-disk,copy-files,snapshot,roll-back-disk", 4},
 	{"restore", "kill,partition,snapshot,upgrade,move-shard,restore", 74},

@@ -113,7 +113,7 @@ func (s *simulation) getCatalog() *catalog.Catalog {
 
 func (c *coordinator) describeCluster() catalog.Cluster {
 	s := c.process.simulation
-	description := catalog.Cluster{Generation: c.GetTopology().Generation, ShardCount: s.shardCount, IsReplacing: c.GetTopology().IsReplacing}
+	description := catalog.Cluster{Version: c.GetTopology().ClusterVersion, Generation: c.GetTopology().Generation, ShardCount: s.shardCount, IsReplacing: c.GetTopology().IsReplacing}
 	description.KnownLeaders, description.Checksum = make([]base.NodeID, s.shardCount), c.selectChecksumMode()
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
 		for _, n := range s.nodes {

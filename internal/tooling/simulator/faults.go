@@ -44,6 +44,9 @@ type faultState struct {
 	// slowNode, if set, sends its barrier messages slowDelay late.
 	slowNode  *node
 	slowDelay time.Duration
+	// deafNode, if set, receives no barrier message before deafUntil.
+	deafNode  *node
+	deafUntil time.Duration
 }
 
 func (s *simulation) reachPoint(reached point, p *process) {

@@ -43,7 +43,11 @@ func (p *process) sendBarrierMessage(send barrier.Send) {
 		message, err := barrier.DecodeMessage(encoded)
 		s.fail(err)
 		s.reachPoint(point(message.Kind), receiver)
-		receiver.schedule(0, func() { receiver.receiveBarrierMessage(p.node.id, message) })
+		var delay time.Duration
+		if receiver.node == s.faults.deafNode {
+			delay = max(s.faults.deafUntil-s.now, 0)
+		}
+		receiver.schedule(delay, func() { receiver.receiveBarrierMessage(p.node.id, message) })
 	}
 	if p.node == s.faults.slowNode && send.To != p.node.id {
 		p.schedule(s.faults.slowDelay, func() { p.send(send.To, false, deliver) })

@@ -64,6 +64,9 @@ The new coordinator addresses such a cluster without relays, apart from detours 
 
 ## Mistakes
 
+- CUT first left as soon as every shard was covered, so the third leader of a healthy cluster was always late. A tester pipelined a `GET` and a `SET` in one slot, whose views cannot be repeated, and 38 of 64 attempts
+  failed without any fault, against 0 of 26 on 0.3.1. The coordinator now waits 2 ms more for the remaining leaders, and a node that has kept such a view asks to be awaited in the next two attempts.
+- The simulator described its cluster without a version, so its first 3,600 passing seeds all ran the legacy translation. A mutant that sent no tags survived, which showed it.
 - The first version blamed a member whose hold timer had fired when the coordinator's links were the slow ones. The simulator's always-slow node failed on 10 of its first 2,116 seeds, because the wrong node lost its leaderships.
   The coordinator now names itself if no node has answered it in time.
 - The cut clock first subtracted a lateness from a later reading of the time, so a stall between the two moved it past the cut. A review against the model found that. It now gets an instant.

@@ -80,8 +80,8 @@ type memberState struct {
 	// legacyRelay is 0 for a node that the coordinator addresses directly.
 	legacyRelay base.NodeID
 	// reported has the shards of the newest report in PREPARE, and pinned those of the pins that count.
-	reported, pinned []Leadership
-	hasValidated     bool
+	reported, pinned                   []Leadership
+	needsOwnConfirmation, hasValidated bool
 
 	pieces                               []Piece
 	progress                             Progress
@@ -155,7 +155,7 @@ func (c *Coordinator) Tick(now time.Duration) []Send {
 	case PhasePrepare:
 		c.startRound(now)
 	case PhaseAcquire:
-		c.abortAcquire(now)
+		c.endAcquire(now)
 	case PhaseCut:
 		c.pollValidation(now)
 	default:

@@ -8,8 +8,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// validationPollInterval separates the repetitions of CUT to the replicas of the shards that have no pin yet.
-const validationPollInterval = 100 * time.Millisecond
+const (
+	// leaderWait follows the coverage of all shards, early in the hold. Without it, the last leader of each replica set would
+	// always be late, and a late leader has more ways to fail the attempt.
+	leaderWait = 2 * time.Millisecond
+	// validationPollInterval separates the repetitions of CUT to the replicas of the shards that have no pin yet.
+	validationPollInterval = 100 * time.Millisecond
+)
 
 // cutState is the state of ACQUIRE, CUT and VALIDATE.
 type cutState struct {
@@ -35,11 +40,20 @@ func (c *Coordinator) startAcquire(now time.Duration) {
 }
 
 func (c *Coordinator) receiveConfirmation(now time.Duration, confirmation *Message) {
-	if now > c.deadline+c.window.HoldTimeout {
-		c.abortForOwnStall(now)
-		return
+	wasCovered := c.confirmations.isComplete()
+	switch c.confirmations.addAnswer(now, confirmation); {
+	case !c.confirmations.isComplete():
+	case c.confirmations.haveAllLeadersAnswered() || now+leaderWait >= c.window.StartTime+c.window.HoldTimeout/2:
+		c.endAcquire(now)
+	case !wasCovered:
+		c.deadline = now + leaderWait
 	}
-	if !c.confirmations.addAnswer(now, confirmation) {
+}
+
+// endAcquire sends CUT if every shard is covered.
+func (c *Coordinator) endAcquire(now time.Duration) {
+	if !c.confirmations.isComplete() || c.hasStalledInHold(now) {
+		c.abortAcquire(now)
 		return
 	}
 	// This is the instant of the cut. The members' own timers decide whether it was in time.
@@ -53,8 +67,13 @@ func (c *Coordinator) assignConfirmation(member *memberState) Assignment {
 	return Assignment{Incarnation: c.confirmations.answers[member.node].incarnation}
 }
 
+// hasStalledInHold reports whether a timer of ACQUIRE is overdue by a whole hold.
+func (c *Coordinator) hasStalledInHold(now time.Duration) bool {
+	return now > c.window.StartTime+2*c.window.HoldTimeout
+}
+
 func (c *Coordinator) abortAcquire(now time.Duration) {
-	if now > c.deadline+c.window.HoldTimeout {
+	if c.hasStalledInHold(now) {
 		c.abortForOwnStall(now)
 		return
 	}

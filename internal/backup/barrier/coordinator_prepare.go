@@ -114,8 +114,10 @@ func (c *Coordinator) receiveReadiness(now time.Duration, member *memberState, r
 	}
 	if response.Kind == KindReport {
 		c.receiveReport(now, member, response)
-	} else if !c.isDiscovering && response.Round == c.round && c.probe.addAnswer(now, response) {
-		c.finishProbe(now)
+	} else if !c.isDiscovering && response.Round == c.round && !c.probe.isComplete() {
+		if c.probe.addAnswer(now, response); c.probe.isComplete() {
+			c.finishProbe(now)
+		}
 	}
 }
 
@@ -135,6 +137,7 @@ func (c *Coordinator) receiveReport(now time.Duration, member *memberState, repo
 		c.claimedShardCount--
 	}
 	member.reportRound, member.incarnation, member.reported, c.sets = report.Round, report.Incarnation, nil, nil
+	member.needsOwnConfirmation = report.NeedsOwnConfirmation
 	for _, leadership := range report.Leaderships {
 		if !c.isShard(leadership.Shard) || leadership.Term < c.claims[leadership.Shard-1].term || c.claims[leadership.Shard-1].member == member {
 			continue

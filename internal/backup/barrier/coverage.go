@@ -29,6 +29,9 @@ func groupReplicaSets(claims []claim, memberships []Membership) *replicaSets {
 	}
 	for index, membership := range memberships {
 		leader := claims[index].member.node
+		if claims[index].member.needsOwnConfirmation {
+			membership = Membership{}
+		}
 		if slices.ContainsFunc(indexesByLeader[leader], func(setIndex int) bool {
 			return slices.EqualFunc(grouped.sets[setIndex].membership.VoterSets[:], membership.VoterSets[:], haveSameNodes)
 		}) {
@@ -69,10 +72,14 @@ func (c *coverage) hasAnswered(node base.NodeID) bool {
 
 func (c *coverage) isComplete() bool { return c.coveredCount == len(c.sets) }
 
-// addAnswer reports whether response has completed the coverage. It ignores duplicates, and all that follow that one.
-func (c *coverage) addAnswer(now time.Duration, response *Message) bool {
-	if c.isComplete() || c.hasAnswered(response.Origin) {
-		return false
+func (c *coverage) haveAllLeadersAnswered() bool {
+	return !slices.ContainsFunc(c.sets, func(set replicaSet) bool { return !c.hasAnswered(set.leader) })
+}
+
+// addAnswer ignores duplicates.
+func (c *coverage) addAnswer(now time.Duration, response *Message) {
+	if c.hasAnswered(response.Origin) {
+		return
 	}
 	c.answers[response.Origin] = answer{incarnation: response.Incarnation, logSequence: response.LogSequences[response.Origin]}
 	c.arrivals = append(c.arrivals, Measurement{Node: response.Origin, Duration: now - c.startTime})
@@ -82,7 +89,6 @@ func (c *coverage) addAnswer(now time.Duration, response *Message) bool {
 			c.coveredCount++
 		}
 	}
-	return c.isComplete()
 }
 
 // findUncovered returns a set that was not covered within limit.

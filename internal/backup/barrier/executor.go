@@ -10,8 +10,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-// ErrGateInUse means that another attempt holds the apply gate.
-var ErrGateInUse = errors.New("another attempt holds the apply gate")
+// Errors of a Server.
+var (
+	ErrGateInUse = errors.New("another attempt holds the apply gate")
+	ErrLatePin   = errors.New("the member was stuck, and a tagged Raft batch was handled before its pin")
+)
 
 // Hold is a closed apply gate.
 type Hold interface {
@@ -41,6 +44,7 @@ type Server interface {
 	ListServedShards(generation base.Generation) []Leadership
 	// CloseGate carries out the first half of CloseAndPin. Its error may wrap ErrGateInUse.
 	CloseGate(CloseAndPin) (Hold, error)
+	// PinShards may return ErrLatePin.
 	PinShards(Pin) error
 	// SetTag carries out SetTag, and returns the argument of Node.OnTagged.
 	SetTag(*Tag) LogSequences
@@ -147,7 +151,9 @@ func (e *Executor) closeAndPin(action CloseAndPin) (pinned []Leadership, cause C
 		return nil, CauseHoldBroken, fmt.Errorf("close the apply gate: %w", err)
 	}
 	e.hold, pinned = hold, e.server.ListServedShards(action.Generation)
-	if err := e.server.PinShards(Pin{Attempt: action.Attempt, Generation: action.Generation, Leaderships: pinned}); err != nil {
+	if err := e.server.PinShards(Pin{Attempt: action.Attempt, Generation: action.Generation, Leaderships: pinned}); errors.Is(err, ErrLatePin) {
+		return nil, CauseSlowMember, err
+	} else if err != nil {
 		return nil, CauseStorage, fmt.Errorf("pin the engine: %w", err)
 	}
 	return pinned, "", nil

@@ -38,7 +38,7 @@ func (n *Node) prepare(now time.Duration, request *Message) {
 
 func (n *Node) describeReadiness(now time.Duration, kind Kind) Message {
 	delay, allowance := n.budget.planHold(now, n.configuredTimeout)
-	return Message{Kind: kind, Round: n.round, Time: now, HoldDelay: delay, HoldAllowance: allowance}
+	return Message{Kind: kind, Round: n.round, Time: now, HoldDelay: delay, HoldAllowance: allowance, NeedsOwnConfirmation: n.ownConfirmationCount > 0}
 }
 
 // OnLeadershipsListed answers ListLeaderships.
@@ -187,6 +187,14 @@ func (n *Node) startValidation(now time.Duration) {
 	n.step, n.deadline = stepValidating, now+ExportLease
 	n.actions = append(n.actions, Validate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships,
 		ChecksReads: !n.isConfirmed && !n.attempt.IsLegacy && len(n.leaderships) > 0})
+}
+
+// OnStaleReads reports that a read which began before the last pin did not show the pinned state, whether or not the
+// member was late. Its clients will probably cause that again, so the next attempts wait for its own confirmation.
+func (n *Node) OnStaleReads(time.Duration) []Action {
+	const attemptCount = 2
+	n.ownConfirmationCount = 1 + attemptCount
+	return nil
 }
 
 // Validation is the result of Validate.

@@ -141,6 +141,26 @@ func TestLeaderThatConfirmedInTimeNeedsNoStandIn(t *testing.T) {
 	c.expectSuccess()
 }
 
+func TestLeaderThatIsBarelyLateConfirmsItself(t *testing.T) {
+	c := newReplicatedCluster(t, 3, 3)
+	c.getServer(3).hasStaleReads = true
+	c.onFirst(KindAcquire, 3, func() { c.freeze(3, linkDelay+leaderWait/2) })
+	if status := c.expectSuccess(); status.LateLeaderCount != 0 {
+		t.Errorf("late leader count = %d, expected 0", status.LateLeaderCount)
+	}
+}
+
+func TestLeaderWithStaleReadsIsAwaitedInTheNextTwoAttempts(t *testing.T) {
+	c := newReplicatedCluster(t, treeServerCount, 3)
+	c.getServer(lateID).handle(c.getServer(lateID).node.OnStaleReads)
+	for _, expected := range []int{0, 0, 1} {
+		c.onFirst(KindAcquire, 1, func() { c.freeze(lateID, 20*time.Millisecond) })
+		if status := c.expectSuccess(); status.LateLeaderCount != expected {
+			t.Errorf("attempt %d: late leader count = %d, expected %d", c.plan.Attempt.Number, status.LateLeaderCount, expected)
+		}
+	}
+}
+
 func TestTagsCarryTheHoldAroundTheRelays(t *testing.T) {
 	c := newReplicatedCluster(t, treeServerCount, 3)
 	c.intercept = func(_ base.NodeID, send Send) time.Duration {

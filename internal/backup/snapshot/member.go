@@ -161,7 +161,7 @@ func (m *member) PinShards(action barrier.Pin) (err error) {
 		m.changesPin, err = m.config.Engine.PinChanges(groups)
 	}
 	if err == nil && len(groups) > 0 && m.overdueTagCount.Load() > 0 {
-		return errOverdueTag
+		return barrier.ErrLatePin
 	}
 	return err
 }
@@ -204,12 +204,24 @@ func (m *member) StartValidation(action barrier.Validate) {
 	go func() {
 		result := barrier.Validation{Errors: m.confirmLeaderships(action)}
 		if action.ChecksReads {
-			ctx, cancel := context.WithTimeout(m.ctx, readCheckTimeout)
-			defer cancel()
-			result.DoReadsAgree = m.config.Store.WaitForReads(ctx, holdNumber)
+			result.DoReadsAgree = m.checkReads(holdNumber)
 		}
 		m.handle(func(now time.Duration) []barrier.Action { return m.node.OnValidated(now, action.Attempt, result) })
+		if !action.ChecksReads {
+			m.checkReads(holdNumber)
+		}
 	}()
+}
+
+// checkReads reports whether the reads that began before a hold agree with its pins, and tells the node if they do not.
+func (m *member) checkReads(holdNumber uint64) bool {
+	ctx, cancel := context.WithTimeout(m.ctx, readCheckTimeout)
+	defer cancel()
+	doReadsAgree := m.config.Store.WaitForReads(ctx, holdNumber)
+	if !doReadsAgree {
+		m.handle(m.node.OnStaleReads)
+	}
+	return doReadsAgree
 }
 
 func (m *member) confirmLeaderships(action barrier.Validate) map[base.ShardID]error {

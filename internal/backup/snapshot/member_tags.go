@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"errors"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
@@ -13,8 +12,6 @@ const (
 	tagWaitCount    = 3
 	tagWaitInterval = 15 * time.Millisecond
 )
-
-var errOverdueTag = errors.New("a tagged Raft batch was handled before the pin")
 
 // receiveTags returns once the members have pinned their shards, if the tags call for that. If a member is stuck, it
 // returns anyway, so that replication continues, and the late pin fails.

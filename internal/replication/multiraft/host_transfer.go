@@ -129,15 +129,11 @@ func (h *Host) receiveState(requested Transfer) error {
 	return err
 }
 
-// fetchTermEnds describes the committed log of the sender of requested. The result is empty for release 0.3.0 and earlier.
+// fetchTermEnds describes the committed log of the sender of requested.
 func (h *Host) fetchTermEnds(ctx context.Context, requested Transfer) ([]base.TermEnd, error) {
 	ctx, cancel := context.WithTimeout(ctx, termEndsTimeout)
 	defer cancel()
-	ends, err := termEndsMethod.Call(ctx, h.config.Transport, requested.From.Node(), requested.Group)
-	if errors.Is(err, transport.ErrNoHandler) {
-		return nil, nil
-	}
-	return ends, err
+	return termEndsMethod.Call(ctx, h.config.Transport, requested.From.Node(), requested.Group)
 }
 
 func (h *Host) offerState(offer *Offer, loader *storage.Loader) (isAccepted bool, err error) {

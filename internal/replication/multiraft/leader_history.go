@@ -7,10 +7,9 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// ErrTermUnknown means that a leader has forgotten the term at the index of an entry, or runs release 0.3.0.
+// ErrTermUnknown means that a leader has forgotten the term at the index of an entry.
 var ErrTermUnknown = errors.New("the leader cannot tell whether it has the entry")
 
 var errEntryNotApplied = errors.New("the leader has not applied the entry yet")
@@ -22,9 +21,7 @@ func (h *Host) CheckLeaderHistory(ctx context.Context, leader base.NodeID, entry
 		return compareWithTermEnds(entry, h.ListTermEnds(entry.Group))
 	}
 	ends, err := termEndsMethod.Call(ctx, h.config.Transport, leader, entry.Group)
-	if errors.Is(err, transport.ErrNoHandler) {
-		return ErrTermUnknown
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return compareWithTermEnds(entry, ends)

@@ -23,6 +23,8 @@ const (
 	hotPlanInterval = time.Second
 	// displacementDuration is how long the disk of a displaced node is expected to return.
 	displacementDuration = time.Hour
+	// receiverTimeout is how long a drain, a removal or a rebuild waits for a receiver that has failed.
+	receiverTimeout = 10 * time.Second
 )
 
 // Manager makes the placement decisions of one coordinator term. It is deterministic, and performs no I/O.
@@ -50,7 +52,8 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed health.Observati
 		supersedeLaterMembership(editor, id, observed.Leaderships[id].GroupReport)
 	}
 	conditions := placement.Conditions{
-		IsDead: func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node] },
+		IsDead:   func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node] },
+		IsAbsent: func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node]-m.rebuildDelay+receiverTimeout },
 		IsAvailable: func(shard base.ShardID) bool { // A new replica would serve without the start check.
 			return observed.Leaderships[shard].Node != 0 && !observed.Leaderships[shard].AwaitsStartCheck
 		},

@@ -216,3 +216,39 @@ func TestMoveToAFullDiskIsSuperseded(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalReplacesAReceiverThatHasFailed(t *testing.T) {
+	const leaving = 6
+	m := newManagerModel(6, 24)
+	m.runUntilStable(t)
+	placed := m.Topology
+	planWithoutProgress := func() {
+		observed := health.NewObservations(m.Topology, 1, m.getWallTime())
+		for id, shard := range placed.Groups {
+			observed.AddLeaderships(m.Topology, shard.ListNodes()[0], []health.GroupReport{{Group: m.GetGroupID(id), Term: 1, Voters: shard.ListNodes()}})
+		}
+		m.planChanges(observed)
+	}
+	countArrivals := func(node base.NodeID) (count int) {
+		for id, shard := range m.Shards {
+			if shard.HasTarget(node) && !placed.GetShard(id).HasTarget(node) {
+				count++
+			}
+		}
+		return count
+	}
+	m.editTopology(func(editor *topology.Editor) {
+		editor.UpdateNode(leaving, func(node *topology.Node) { node.Mode = topology.ModeRemoving })
+	})
+	planWithoutProgress()
+	receiver := slices.MaxFunc(m.Nodes, func(left, right *topology.Node) int { return countArrivals(left.ID) - countArrivals(right.ID) }).ID
+	m.editTopology(func(editor *topology.Editor) {
+		editor.UpdateNode(receiver, func(node *topology.Node) { node.IsDown = true })
+	})
+	for failureTime := m.elapsed; m.elapsed <= failureTime+receiverTimeout; m.elapsed += time.Second {
+		planWithoutProgress()
+		if count := countArrivals(receiver); count == 0 != (m.elapsed-failureTime == receiverTimeout) {
+			t.Fatalf("node %d receives %d replicas %v after its failure, expected none from %v on, and some before", receiver, count, m.elapsed-failureTime, receiverTimeout)
+		}
+	}
+}

@@ -24,6 +24,8 @@ const (
 type Conditions struct {
 	// IsDead reports whether a node has been down for long enough to rebuild its replicas.
 	IsDead func(base.NodeID) bool
+	// IsAbsent, unless nil, reports whether a node that does not work has not done so for longer than a restart takes.
+	IsAbsent func(base.NodeID) bool
 	// IsAvailable reports whether a group has a serving leader, without which it cannot move.
 	IsAvailable func(base.ShardID) bool
 	// IsVoter reports whether the leader of an available group lists node as a voter. If it is nil, no

@@ -69,6 +69,7 @@ func (p *planner) repairGroups() {
 			if blocked := p.findBlockedReceiver(id); blocked != nil && !p.isPlanned[id] {
 				p.evictReplica(id, blocked)
 			}
+			p.replaceAbsentReceiver(id)
 			// Otherwise only a replica that is down can block a move, so only that supersedes one.
 			if p.isPlanned[id] || (shard.IsMoving && !needsDownNode) {
 				continue
@@ -110,6 +111,23 @@ func (p *planner) findBlockedReceiver(id base.ShardID) *nodeLoad {
 		}
 	}
 	return nil
+}
+
+// replaceAbsentReceiver gives a move to another node if it should empty a node, and its receiver failed before it had a
+// vote. That receiver has nothing worth waiting for, unless it is the only node that keeps the zones apart.
+func (p *planner) replaceAbsentReceiver(id base.ShardID) {
+	isEvicted := func(replica base.ReplicaID) bool { return p.mustEvict(p.nodes[replica.Node()]) }
+	if p.IsAbsent == nil || p.IsVoter == nil || p.isPlanned[id] || !slices.ContainsFunc(p.editor.GetShard(id).Departing, isEvicted) {
+		return
+	}
+	index := slices.IndexFunc(p.targets[id], func(node *nodeLoad) bool { return !node.IsWorking() && p.IsAbsent(node.ID) && !p.IsVoter(id, node.ID) })
+	if index < 0 {
+		return
+	}
+	from := p.targets[id][index]
+	if to := p.chooseReceiver(id, from); to != nil && p.countInZone(id, to.zone, from) <= p.countInZone(id, from.zone, from) {
+		p.planMove(id, from, to)
+	}
 }
 
 func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {

@@ -37,7 +37,7 @@ type machine struct {
 	spentTime time.Duration
 }
 
-// limitMachines returns after -duration, with every server running. idleShare is the part of the allowances that went unused.
+// limitMachines returns after the measured period, with every server running. idleShare is the part of the allowances that went unused.
 func limitMachines(ctx context.Context, nodes []*devcluster.Node, shares *schedule, scheduleLog io.Writer) (idleShare float64) {
 	machines := make([]*machine, len(nodes))
 	for index, node := range nodes {
@@ -47,7 +47,7 @@ func limitMachines(ctx context.Context, nodes []*devcluster.Node, shares *schedu
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	startTime, interval := time.Now(), unix.NsecToTimespec(int64(tickInterval))
-	for now := time.Duration(0); now < *duration+500*time.Millisecond && ctx.Err() == nil; now = time.Since(startTime) {
+	for now := time.Duration(0); now < *duration-onsetDelay+time.Second && ctx.Err() == nil; now = time.Since(startTime) {
 		if now >= shares.epochEndTime {
 			_, _ = fmt.Fprintf(scheduleLog, "%.1f s: stolen %% by node:", now.Seconds())
 			for index, share := range shares.startEpoch() {

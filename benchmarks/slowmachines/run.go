@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// The limits begin after warmup, so they cover neither the opening of the accounts nor the checks.
-	warmup = 5 * time.Second
+	// The limits begin onsetDelay after warmup, so that the measured period has their onset, and end with it.
+	warmup, onsetDelay = 5 * time.Second, 2 * time.Second
 	// checkTimeout bounds the start of the cluster and the checks of bench.
 	checkTimeout = 3 * time.Minute
 )
@@ -100,8 +100,8 @@ func (r *run) runBench(ctx context.Context) error {
 
 // slowDown applies the case for the measured period.
 func (r *run) slowDown(ctx context.Context) (measured totals, err error) {
-	startTime := time.Now().Add(warmup)
-	if err := syncutil.Sleep(ctx, warmup-time.Second); err != nil {
+	startTime := time.Now().Add(warmup + onsetDelay)
+	if err := syncutil.Sleep(ctx, warmup); err != nil {
 		return measured, err
 	}
 	var worstIndexes []int

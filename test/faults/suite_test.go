@@ -86,7 +86,7 @@ func startSuite(t *testing.T) *suite {
 	}
 	t.Logf("seed %d", *seed)
 	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{NodeCount: *nodeCount, ShardCount: *shardCount, IsSecured: *isSecured}, "faults")
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: *nodeCount, ShardCount: *shardCount, IsSecured: *isSecured, Environment: clustertest.WithRelief}, "faults")
 	return &suite{
 		t: t, cluster: cluster, random: rand.New(rand.NewPCG(*seed, 0)), start: time.Now(), setupClient: cluster.NewClient(),
 		failedIDs: make(map[string]bool), checkedIDs: make(map[string]bool),

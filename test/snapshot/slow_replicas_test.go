@@ -13,7 +13,7 @@ import (
 
 func TestReplicasThatAreSlowInTurnPreventNoSnapshotAndLeadAgain(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 9, ShardCount: 18})
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 9, ShardCount: 18, Environment: clustertest.WithRelief})
 	shards := c.MustListShards()
 	for _, id := range shards[len(shards)-1].Replicas {
 		c.SetFaultPlan(c.FindNode(id), fault.Plan{Links: []fault.Link{{Direction: fault.Outbound, Delay: 100 * time.Millisecond}}})

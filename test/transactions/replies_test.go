@@ -82,7 +82,7 @@ func TestPipelinedReadsKeepTheirOrderAroundADueKey(t *testing.T) {
 	c.expect("SET {a}counter 0", "OK")
 	leader := c.FindLeader("a")
 	reader, writer := c.connect(leader), c.connect(leader)
-	c.SetFaultPlan(leader, fault.Plan{Links: []fault.Link{{Direction: fault.Outbound, Delay: linkDelay}}, Points: keepLeaderships})
+	c.SetFaultPlan(leader, fault.Plan{Links: []fault.Link{{Direction: fault.Outbound, Delay: linkDelay}}})
 	for range 5 {
 		expiryTime := time.Now().Add(3 * linkDelay)
 		c.expect(fmt.Sprint("SET {a}hold 1 PXAT ", expiryTime.UnixMilli()), "OK")

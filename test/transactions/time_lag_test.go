@@ -6,12 +6,8 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
-
-// keepLeaderships makes a node with a delayed link stay the leader that a test examines.
-var keepLeaderships = []fault.Point{{Name: multiraft.PointRelief, Action: fault.ActionFail}}
 
 func TestTTLIsCompleteIfALeaderWithAWrongClockHearsOnlyDelayedBatches(t *testing.T) {
 	const ttl, delay, tolerance = 10 * time.Minute, 300 * time.Millisecond, 125 * time.Millisecond
@@ -19,7 +15,7 @@ func TestTTLIsCompleteIfALeaderWithAWrongClockHearsOnlyDelayedBatches(t *testing
 	leader := c.FindLeader("k")
 	remoteID := c.findKey("id", leader)
 	c.expect("SET {k}marker v EX 1800", "OK")
-	c.SetFaultPlan(leader, fault.Plan{Links: []fault.Link{{Direction: fault.Inbound, Delay: delay}}, Points: keepLeaderships})
+	c.SetFaultPlan(leader, fault.Plan{Links: []fault.Link{{Direction: fault.Inbound, Delay: delay}}})
 	// After this step, the leader's clock is the wrong one, and all its samples of the others are delayed.
 	for _, node := range c.Nodes() {
 		if node != leader {

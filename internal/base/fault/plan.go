@@ -7,6 +7,7 @@ package fault
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -14,6 +15,13 @@ import (
 
 // PlanVariable names the environment variable that holds the initial Plan as JSON.
 const PlanVariable = "STILLPOINT_TEST_FAULTS"
+
+// KeepLeadersVariable names the environment variable that sets KeepsLeaders, unless it is empty.
+const KeepLeadersVariable = "STILLPOINT_TEST_KEEP_LEADERS"
+
+// KeepsLeaders keeps this node from ever counting as slow. A test that aims a fault at a leader needs
+// that node to stay the leader, whatever the fault or the other tests on the machine do to its speed.
+var KeepsLeaders = IsEnabled && os.Getenv(KeepLeadersVariable) != ""
 
 // ErrInjected is wrapped by the error that Inject returns for ActionFail.
 var ErrInjected = errors.New("injected fault")

@@ -136,10 +136,11 @@ type delayMeter struct {
 	peakDelay time.Duration
 }
 
-// getPauseDelay returns the mean wait of a request that meets a pause, if two in a row have occurred. A node that
-// gets almost no CPU time reads too few batches for its round trips to show that soon.
+// getPauseDelay returns an eighth of the last two pauses, or the shorter one if that is less. A node that gets almost no
+// CPU time reads too few batches for its round trips to show that soon.
 func (m *delayMeter) getPauseDelay() time.Duration {
-	return min(m.pauses.means[0], m.pauses.means[1]) / 2
+	latest, previous := m.pauses.means[0], m.pauses.means[1]
+	return min((latest+previous)/8, latest, previous)
 }
 
 func (m *delayMeter) getDelay() time.Duration {

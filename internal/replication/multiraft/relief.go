@@ -15,7 +15,7 @@ import (
 )
 
 // A node whose delay (node_delay.go) is far above that of a peer passes its leaderships to faster voters, and gets them
-// back one by one after it has recovered. No coordinator takes part. journal/relief.md has the measurements.
+// back gradually after it has recovered. No coordinator takes part. journal/relief.md has the measurements.
 const (
 	// A node is late while its delay is at least minSlowDelay, and slowDelayRatio times that of its fastest peer. The
 	// ratio keeps an overload of all nodes from moving anything.
@@ -44,8 +44,10 @@ const (
 	minRecoveryTime = 5 * time.Second
 	maxRecoveryTime = 80 * time.Second
 	relapseTime     = time.Minute
-	// It then accepts a leadership from each peer after each returnStepCount-th of that time.
-	returnStepCount = 10
+	// It then accepts leaderships after each returnIntervalDivisor-th of that time. Each peer returns one for each
+	// replicasPerReturn of its replicas, and at least one.
+	returnIntervalDivisor = 10
+	replicasPerReturn     = 90
 	// falseAlarmTime replaces that time for a node that has lost no leadership, so that it can soon take those of others.
 	falseAlarmTime = 500 * time.Millisecond
 
@@ -56,9 +58,6 @@ const (
 	loadDecayTickCount = 50
 )
 
-// PointRelief is a fault point. While it fails, a slow node keeps its leaderships.
-const PointRelief = "multiraft.relief"
-
 // reliefState is the part that a node has in relief.
 type reliefState uint8
 
@@ -67,7 +66,7 @@ const (
 	// reliefSlow makes the node pass its leaderships on.
 	reliefSlow
 	// reliefRecovering and reliefAccepting alternate from the end of reliefSlow until the node leads all groups that
-	// prefer it. Only the second one invites a leadership.
+	// prefer it. Only the second one invites leaderships.
 	reliefRecovering
 	reliefAccepting
 	reliefStateEnd
@@ -81,8 +80,9 @@ type peerRelief struct {
 	// givenLoad is the load of the groups that it has got since giveTime. plannedLoad includes the moves being planned.
 	givenLoad, plannedLoad int64
 	giveTime               time.Duration
-	// nextReturnTime paces the return of its own groups while it recovers.
-	nextReturnTime time.Duration
+	// While it recovers, it has got returnedCount of its own groups since returnTime.
+	returnedCount int
+	returnTime    time.Duration
 }
 
 // reliefPolicy decides whether this node is slow, and moves its leaderships while it is.
@@ -94,6 +94,8 @@ type reliefPolicy struct {
 	state     reliefState
 	stateTime time.Duration
 	isSlow    atomic.Bool
+	// lowestDelay is the minimum since the node last became slow.
+	lowestDelay time.Duration
 	// keptUpTime is how much longer the node has kept up than not, since it was last late or won a leadership.
 	keptUpTime time.Duration
 	// The node has been late for lateTickCount ticks, since timelyTime.
@@ -116,11 +118,6 @@ func (c *Core) IsSlow() bool { return c.relief.isSlow.Load() }
 
 // IsSlow is that of the Core. It takes no lock.
 func (h *Host) IsSlow() bool { return h.core.IsSlow() }
-
-// keepsUp reports whether delay is so far below the thresholds, against reference, that its node can take more load.
-func keepsUp(delay, reference time.Duration) bool {
-	return 2*delay < max(minSlowDelay, slowDelayRatio*reference)
-}
 
 // getPeerDelay returns the delay that p reports.
 func (r *reliefPolicy) getPeerDelay(p *peer) time.Duration {
@@ -179,25 +176,29 @@ func (r *reliefPolicy) updateState(elapsed time.Duration) {
 		}
 	}
 	slowDelay := max(minSlowDelay, slowDelayRatio*reference)
-	if r.lateTickCount++; delay < slowDelay {
+	if r.lateTickCount++; delay < slowDelay || fault.KeepsLeaders {
 		r.timelyTime, r.lateTickCount = c.now, 0
 	}
+	// A node can take more load while it is far from late, or while its load adds little to what its link and its disk need anyway.
+	r.lowestDelay = min(r.lowestDelay, delay)
+	keepsUp := r.lateTickCount == 0 && delay < max(slowDelay/2, r.lowestDelay+slowDelay/8)
 	switch {
 	case r.lateTickCount > 0:
 		r.keptUpTime = 0
-	case keepsUp(delay, reference):
+	case keepsUp:
 		r.keptUpTime += elapsed
 	default:
 		r.keptUpTime = max(r.keptUpTime-elapsed, 0)
 	}
 	// Round trips rise on both sides of a link at once, so the second tick gives the reports of the peers time to arrive.
-	isLate := r.lateTickCount >= 2 || r.getPauseDelay() >= 2*slowDelay
+	isLate := r.lateTickCount >= 2 || r.lateTickCount == 1 && r.getPauseDelay() >= slowDelay
 	switch {
 	case r.state != reliefSlow && isLate && (r.peakLoad >= minUrgentLoad || c.isExpired(r.timelyTime, idleSlowTime)):
 		r.recoveryTime = min(2*r.recoveryTime, maxRecoveryTime)
 		if r.recoveredTime == 0 || c.isExpired(r.recoveredTime, relapseTime) {
 			r.recoveryTime = minRecoveryTime
 		}
+		r.lowestDelay = delay
 		r.setState(reliefSlow)
 		c.Logger.Warn("this node is much slower than a peer, so it passes its leaderships on",
 			"network_delay", r.networkDelay, "sync_duration", r.syncs.median, "pause_delay", r.getPauseDelay(), "peer_delay", reference, "recovery_time", r.recoveryTime)
@@ -211,7 +212,7 @@ func (r *reliefPolicy) updateState(elapsed time.Duration) {
 	case r.state == reliefNone || r.state == reliefSlow:
 	case !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
 		r.setState(reliefNone)
-	case keepsUp(delay, reference) && r.keptUpTime >= r.recoveryTime/returnStepCount:
+	case keepsUp && r.keptUpTime >= r.recoveryTime/returnIntervalDivisor:
 		r.state = reliefAccepting
 	default:
 		r.state = reliefRecovering
@@ -239,7 +240,7 @@ type reliefMove struct {
 // startMoves starts the moves that the successors have room for, unless they should wait for a barrier.
 func (r *reliefPolicy) startMoves() {
 	c, moves := r.core, r.planMoves()
-	if len(moves) == 0 || fault.Inject(PointRelief) != nil {
+	if len(moves) == 0 {
 		r.waitDeadline = 0
 		return
 	}
@@ -359,10 +360,16 @@ func (r *reliefPolicy) reserveSuccessor(leader *replica) base.ReplicaID {
 // admitReturn reports whether a group may now pass to its preferred leader, and counts it if so.
 func (r *reliefPolicy) admitReturn(group base.GroupID, preferred base.ReplicaID) bool {
 	c, p := r.core, r.core.getPeer(preferred.Node())
-	if state := p.delay.reported.state; state != reliefAccepting || c.now < p.relief.nextReturnTime {
+	if state := p.delay.reported.state; state != reliefAccepting {
 		return state == reliefNone
 	}
-	p.relief.nextReturnTime = c.now + feedbackTime
+	if c.isExpired(p.relief.returnTime, feedbackTime) {
+		p.relief.returnedCount, p.relief.returnTime = 0, c.now
+	}
+	if p.relief.returnedCount >= max(len(c.ordered)/replicasPerReturn, 1) {
+		return false
+	}
+	p.relief.returnedCount++
 	c.Logger.Info("returning a leadership to a node that was slow", "group", group, "successor", p.id, "delay", r.getDelay(), "successor_delay", p.delay.reported.delay)
 	transfersBack.Inc()
 	return true

@@ -241,6 +241,15 @@ func TestNodeWithLessCapacityKeepsWhatItCanLeadWithoutOscillating(t *testing.T) 
 	c.expectNoElection(90 * time.Second)
 }
 
+func TestLeadershipsReturnToANodeWhoseDiskIsAlwaysSomewhatSlower(t *testing.T) {
+	c := newReliefCluster(t, base.MaxClusterVersion)
+	c.nodes[0].syncDuration = 100 * time.Millisecond
+	c.runLoadUntil(time.Second, "node 1 to be slow", c.nodes[0].IsSlow)
+	c.nodes[0].syncDuration = minSlowDelay * 2 / 3
+	c.runLoadFor(time.Second)
+	c.runLoadUntil(15*time.Second, "the leaderships to return", c.hasLeaderCounts(6, 6, 6))
+}
+
 func TestRelapsesLengthenTheRecovery(t *testing.T) {
 	c := newReliefCluster(t, base.MaxClusterVersion)
 	c.getLeaderDelay = func(n *scriptedNode) time.Duration {

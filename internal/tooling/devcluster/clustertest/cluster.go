@@ -21,6 +21,7 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
 
@@ -33,6 +34,10 @@ type Cluster struct {
 	*devcluster.Cluster
 	t testing.TB
 }
+
+// WithRelief is the Environment of a cluster with the build tag faults whose slow nodes pass their leaderships on,
+// as those of every other cluster do.
+var WithRelief = []string{fault.KeepLeadersVariable + "="}
 
 // Start builds the binary with buildTags and starts a cluster that serves every shard. Zero
 // options default to 3 nodes, 8 shards, 256 MiB per node, free ports and a temporary directory.
@@ -53,6 +58,7 @@ func Start(t testing.TB, options devcluster.Options, buildTags ...string) *Clust
 	if options.MemoryBytes == 0 && options.NodeCount <= 32 {
 		options.MemoryBytes = 256 << 20
 	}
+	options.Environment = append([]string{fault.KeepLeadersVariable + "=1"}, options.Environment...)
 	// The first call registers the removal of all temporary directories of t. Cleanups run in reverse order, so the servers stop before it.
 	t.TempDir()
 	avoidScheduledSnapshot(t)

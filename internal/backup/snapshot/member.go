@@ -123,7 +123,7 @@ func (h timedHold) Release() {
 
 func (m *member) CloseGate(action barrier.CloseAndPin) (barrier.Hold, error) {
 	m.config.Transport.PrioritizeBarrierLane(priorityDuration)
-	m.clocks = m.config.Store.StartCutClocks(m.Service.startTime.Add(action.EarliestTime))
+	m.clocks = m.config.Store.StartCutClocks(m.startTime.Add(action.EarliestTime))
 	startTime := time.Now()
 	hold, err := m.config.Host.Hold(action.Timeout, action.GracePeriod)
 	if errors.Is(err, multiraft.ErrAlreadyHeld) {

@@ -51,6 +51,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Cuts after a restore](cuts-after-a-restore.md)
 - [Volume snapshots of different instants beside a shard that is down](unaligned-volumes-beside-a-lost-shard.md)
 - [A cluster that starts with a restore](initial-restore.md)
+- [Take-overs, and a feed that follows the register](take-over.md)
 
 ## Transactions
 

@@ -23,6 +23,7 @@ type feedFlags struct {
 	selection                         *selectionFlags
 	from, to, fromLocation, partition string
 	follows, allowsMissingIDs         bool
+	generations                       []uint
 }
 
 func init() { registerCommand("", newFeedCommand) }
@@ -41,7 +42,8 @@ func newFeedCommand() *cobra.Command {
 
 Applied to the contents of --from, the lines up to any cut line give exactly that cut. Resume with the
 id of the last cut line, and discard the lines after it. A key that was written may be listed although
-its state is the same. The feed fails, and never skips, at a cut that has expired or is PARTIAL,
+its state is the same. The feed follows the cluster through acceptances, recoveries and
+"restore --take-over". It fails, and never skips, at a cut that has expired or is PARTIAL,
 and where it cannot tell which series continues its own: choose that one with --source-cluster.` + selectorHelp,
 		Example: `  stillpoint feed --repository /backups/payments --from @now --follow --prefix acct:
   stillpoint feed --repository /backups/payments --from RESTORED_ID --to SAFETY_SNAPSHOT_ID`,
@@ -54,12 +56,16 @@ and where it cannot tell which series continues its own: choose that one with --
 	flags.StringVar(&f.partition, "partition", "0/1", "divide the slots, and write only the part `INDEX/COUNT`, counted from 0")
 	flags.StringVar(&f.fromLocation, "from-repository", "", "`location` of a repository that the cluster has left since --from")
 	flags.BoolVar(&f.allowsMissingIDs, "allow-missing-ids", false, "continue between cuts that are further apart than --transaction-retention")
+	flags.UintSliceVar(&f.generations, "source-generation", nil, "`number` of the restore at which to enter a --source-cluster that has restored several cuts without --take-over")
 	_ = command.MarkFlagRequired("from")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options := feed.Options{Location: f.repository.location, FromLocation: f.fromLocation, Follows: f.follows, Series: f.repository.sourceCluster}
 		options.Warn = func(message string) { command.PrintErrln("stillpoint: warning:", message) }
 		options.Changes.ScanOptions = contents.ScanOptions{Prefixes: f.selection.prefixes, Patterns: f.selection.patterns}
 		options.Changes.RequiresAllIDs = !f.allowsMissingIDs
+		for _, generation := range f.generations {
+			options.Generations = append(options.Generations, base.Generation(generation))
+		}
 		if f.follows {
 			command.SetContext(feed.WithOutageRetries(command.Context(), options.Warn))
 		}

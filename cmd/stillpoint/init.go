@@ -50,7 +50,7 @@ neither serves a client nor is ready before it has them. The restore continues a
 After a failure, repeat the command. Until the restore has switched, it may name another cut.`,
 		Example: `  stillpoint init --admin 127.0.0.1:7002 --shards 64 --repository /mnt/snapshots
   stillpoint init --admin db1:7002 --nodes 400 --shards 12000 --repository s3://bucket/stillpoint
-  stillpoint init --admin db1:7002 --shards 90 --repository /mnt/snapshots --restore-from @now`,
+  stillpoint init --admin db1:7002 --shards 90 --repository /mnt/snapshots --restore-from @now --take-over`,
 	}
 	connection := addAdminFlags(command)
 	flags := command.Flags()
@@ -75,7 +75,7 @@ After a failure, repeat the command. Until the restore has switched, it may name
 		if err != nil {
 			return usageError{err}
 		}
-		if request.AwaitsRestore, err = initial.validate(); err != nil {
+		if request.AwaitsRestore, err = initial.validate(request.RepositoryURL); err != nil {
 			return err
 		}
 		client, err := connection.newClient()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -31,8 +32,9 @@ func addInitialRestoreFlags(command *cobra.Command) *initialRestore {
 }
 
 // validate reports whether the command has --restore-from.
-func (r *initialRestore) validate() (isRequested bool, err error) {
+func (r *initialRestore) validate(defaultLocation string) (isRequested bool, err error) {
 	if r.flags.Changed("restore-from") {
+		r.options.repository.location = cmp.Or(r.options.repository.location, defaultLocation)
 		r.request, err = r.options.buildRequest()
 		return true, err
 	}
@@ -44,10 +46,31 @@ func (r *initialRestore) validate() (isRequested bool, err error) {
 	return false, err
 }
 
+// resolveRequest checks the signature, if the command has public keys. A repetition keeps the cut of the restore that it
+// continues, because `latest` and @now later stand for cuts of the new cluster.
+func (r *initialRestore) resolveRequest(command *cobra.Command, client *admin.Client) (restore.Request, error) {
+	request := r.request
+	if len(r.options.repository.keyFiles.PublicKeyFiles) == 0 {
+		return request, nil
+	}
+	history, err := restore.HistoryRoute.Call(command.Context(), client, admin.Empty{})
+	if err != nil {
+		return request, err
+	}
+	request.Selector = request.SnapshotID
+	for _, earlier := range history {
+		isRepeated := earlier.Request.Selector == request.Selector && earlier.Request.SourceCluster == request.SourceCluster && earlier.Repository == request.Repository
+		if isRepeated && earlier.State != restore.StateRollingBack && earlier.State != restore.StateFailed {
+			request.SnapshotID = earlier.SnapshotID
+		}
+	}
+	return r.options.pinSignedSource(command, client, request)
+}
+
 // runRestore returns once the cluster serves the restored cut.
 func (r *initialRestore) runRestore(command *cobra.Command, client *admin.Client) (*restore.Operation, error) {
 	var operation restore.Operation
-	request, err := r.options.pinSignedSource(command, client, r.request)
+	request, err := r.resolveRequest(command, client)
 	if err == nil {
 		operation, err = followRestore(command.Context(), client, request, newProgress(command))
 	}

@@ -39,7 +39,10 @@ that was scheduled for exactly that time.
 
 The nodes verify what they read of the snapshot, and stage it beside the live data. Only then
 are clients refused (LOADING), the replaced contents snapshotted, and all shards switched at once.
-After any failure or Ctrl-C before the switch, the cluster keeps its previous contents.`,
+After any failure or Ctrl-C before the switch, the cluster keeps its previous contents.
+
+The snapshot of another cluster becomes a fork, which does not affect that cluster. With
+--take-over, this cluster replaces it: its nodes never serve again, and "feed" continues here.`,
 		Example: `  stillpoint restore latest --repository /mnt/backups --admin 127.0.0.1:7002
   stillpoint restore latest --repository s3://backups/payments --admin 127.0.0.1:7002 --replace --dry-run
   stillpoint restore @2027-03-01T14:36:55Z --admin 127.0.0.1:7002 --replace`,
@@ -68,6 +71,7 @@ func (o *restoreOptions) addSourceFlags(flags *pflag.FlagSet) {
 		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
 	flags.BoolVar(&o.request.SkipsSignatureCheck, "allow-unsigned", false, "let a cluster that signs its snapshots restore one without its signature")
 	flags.StringVar(&o.request.SourceCluster, "source-cluster", "", "`id` of the cluster that latest and @TIME refer to, in a shared repository")
+	flags.BoolVar(&o.request.TakesOver, "take-over", false, "continue the history of the stopped cluster that took the snapshot, and fence that cluster")
 	flags.BoolVar(&o.request.AllowsPartial, "allow-partial", false, allowPartialHelp)
 }
 
@@ -194,6 +198,9 @@ func confirmRestore(command *cobra.Command, client *admin.Client, request restor
 		request.SafetySnapshot, consequence = restore.SafetyAlways, "The current contents are snapshotted first."
 	} else if request.SafetySnapshot != restore.SafetyNever {
 		consequence = "The reachable replicas are copied first; writes that only the other nodes have are lost."
+	}
+	if plan.TakeOver != nil {
+		consequence += fmt.Sprintf(" Cluster %s is fenced.", plan.TakeOver.Superseded.ClusterID)
 	}
 	return request, confirmOnTerminal(command, fmt.Sprintf("Snapshot %s was cut at %s, %v ago. %s\nReplace all keys of the cluster with it?",
 		plan.SnapshotID, plan.CutTime.Format(time.RFC3339), time.Since(plan.CutTime).Round(time.Second), consequence))

@@ -57,7 +57,7 @@ func NewSelector(source *Repository) Selector { return Selector{source} }
 //   - scheduled@TIME: the snapshot that was scheduled for exactly TIME.
 //
 // The last three skip cuts of data that a restore was replacing. They return ErrAmbiguous if several
-// clusters have a candidate, unless sourceCluster selects one. If the cut that they would stand for is
+// clusters have a candidate, unless sourceCluster selects one, or one has taken over from the others. If the cut that they would stand for is
 // unreadable they fail, because silently using an older one would lose data. For the same reason they
 // return ErrAmbiguous if sourceCluster has continued under another id, which has a newer candidate.
 func (s Selector) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
@@ -68,6 +68,11 @@ func (s Selector) Resolve(ctx context.Context, selector, sourceCluster string) (
 	// The advice of checkUserSelection would be wrong if a later series has the cut.
 	if err := s.checkNoNewerSeries(ctx, selector, sourceCluster, manifest); err != nil {
 		return Manifest{}, err
+	}
+	if sourceCluster == "" {
+		if err := s.checkNotTakenOver(ctx, selector, manifest); err != nil {
+			return Manifest{}, err
+		}
 	}
 	return s.checkUserSelection(ctx, selector, manifest)
 }
@@ -121,6 +126,11 @@ func (s Selector) ResolveInSeries(ctx context.Context, selector, sourceCluster s
 	manifest, err := selectCluster(ctx, s.repository, search.series, sourceCluster, search.findNewest, func(manifest *Manifest) string {
 		return fmt.Sprintf("%s, cut at %s", manifest.ID, manifest.CutTime.Format(time.RFC3339))
 	})
+	if errors.Is(err, ErrAmbiguous) && sourceCluster == "" {
+		if last, lastErr := search.findLastOfHistory(ctx); last != nil || lastErr != nil {
+			manifest, err = last, lastErr
+		}
+	}
 	switch {
 	case err != nil:
 		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base/memory"
-	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
@@ -67,8 +65,7 @@ func (r *Repository) readLastUse(ctx context.Context, series string) (lastUse, e
 	if err != nil {
 		return lastUse{}, err
 	}
-	client := &witness.Client{OpenDriver: func(context.Context, string, *memory.Account) (driver.Driver, error) { return r.driver, nil }}
-	registers := client.GetReaderStore(cmp.Or(r.location, series), GetClusterID(series)).WithTimeout(registerTimeout)
+	registers := r.getRegisters(series)
 	uses := map[int64]lastUse{}
 	var firstScope, latestScope int64
 	for _, id := range append([]string{series}, successorIDs...) {

@@ -12,7 +12,7 @@ None of these ends a feed whose cluster runs, and none needs a new record, unlik
 
 **Cost.** A drill of a former cluster's cut now counts like a drill of the feed's own: while it has later cuts, a stop of the feed's cluster ends the feed with 1.
 
-**Still open.** 2654, whichever cut B restores the second time: the records are those of a standby after a drill. Including the preceding restores of the same or a later cut
+**Open until 0.4,** which [no longer guesses](../take-over.md). 2654, whichever cut B restores the second time: the records are those of a standby after a drill. Including the preceding restores of the same or a later cut
 caused [bugs 2710 and 2711](2710-feed-listed-drills-and-repeated-cuts.md), and was undone.
 
-**Tests.** feed `foreign_restores_test.go` and `TestKnownIssueFeedTakesAnEarlierRestoreForADrill`.
+**Tests.** feed `foreign_restores_test.go` and `TestFeedTakesNoEarlierRestoreForADrill`.

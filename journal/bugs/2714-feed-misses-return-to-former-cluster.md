@@ -1,4 +1,4 @@
-# 2714: The feed misses a return to the former cluster without a restore (open)
+# 2714: The feed misses a return to the former cluster without a restore
 
 **Found by** an independent model that tested the feed.
 
@@ -6,7 +6,7 @@
 
 **Cause.** `hasRestoredOwnData` counts only clusters that have a restore, and `findFirstTransition` has no step back to a source.
 
-**Not fixed.** Counting a source's later cuts would end the feed at every stop of B while A still runs after a migration, and the step that the error names would be refused.
+**Not fixed in 0.3.1.** Counting a source's later cuts would end the feed at every stop of B while A still runs after a migration, and the step that the error names would be refused.
 A step back to A also needs a rule for the cut at which to enter it. If A restores B's last cut, the feed follows.
 
 **Failed attempt.** Commit 8040464e compared A's newest cut with its cut at the time of B's last write. If they differed, the feed exited with 1 once B had stopped,
@@ -21,4 +21,6 @@ and `--source-cluster A` continued after the cut that B had restored. An indepen
 
 The cuts do not record which cluster the clients use, and comparing their contents is a guess. A fix needs a record of the return, which only the operator can give.
 
-**Test.** feed `TestKnownIssueFeedMissesAReturnToTheFormerCluster`.
+**Fix.** After a [take-over](../take-over.md), the return needs `node accept-disk`, which is that record.
+
+**Tests.** feed `TestFeedFollowsAReturnToTheFormerCluster`, and `TestKnownIssueFeedMissesAReturnFromAFork` for a restore without `--take-over`.

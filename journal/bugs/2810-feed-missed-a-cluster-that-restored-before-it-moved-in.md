@@ -17,4 +17,4 @@ A drill that moves into production's repository now counts like one that began t
 **Limit.** The field lacks a restore after 16 further restores or dry runs before the move, or if a re-formed system group has lost its record. A series that an earlier build began has no such field.
 The feed then treats the cluster like one in [another repository](2240-feed-repeats-ids-and-misses-a-lost-site.md).
 
-**Tests.** feed `moved_cluster_test.go`; restore `TestForeignRestoresAreThoseThatSwitchedToAnotherCluster`. `TestKnownIssueFeedMissesAClusterThatMovedInWithoutARecordOfItsRestore` shows the limit.
+**Tests.** feed `moved_cluster_test.go`; restore `TestForeignRestoresAreThoseThatSwitchedToAnotherCluster`. A [take-over](../take-over.md) has no such limit: feed `TestFeedFollowsAClusterThatMovedInAfterItsTakeOver`.

@@ -139,6 +139,7 @@ func TestLostSite(t *testing.T) {
 	expectFragments(t, i.runSection("Lost site"), " 6h", " 3571")
 	i.sendTransfer("pay:1", 100)
 	i.expectBalances("900", "100")
+	expectFragments(t, i.runSection("Lost site"), "was already initialized")
 	_, err := i.Run(t.Context(), "repository", "delete", heldID, "--force", "--repository", i.Repository, "--signing-key-file", filepath.Join(i.Directory, "keys", "signing.key"))
 	expectFragments(t, fmt.Sprint(err), "litigation")
 }

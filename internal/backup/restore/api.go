@@ -33,12 +33,13 @@ const (
 // State is the phase of an operation.
 type State string
 
-// The states, in order. An operation can leave the first three for StateRollingBack. The change to
+// The states, in order. An operation can leave the first four for StateRollingBack. The change to
 // StateStarting is the decision, and is atomic with the switch of the generation.
 const (
 	StateStaging        State = "STAGING"
 	StateFencing        State = "FENCING"
 	StateSafetySnapshot State = "SAFETY_SNAPSHOT"
+	StateTakingOver     State = "TAKING_OVER"
 	StateStarting       State = "STARTING"
 	StateComplete       State = "COMPLETE"
 	StateRollingBack    State = "ROLLING_BACK"
@@ -49,7 +50,7 @@ const (
 func (s State) IsFinal() bool { return s == StateComplete || s == StateFailed }
 
 func (s State) canRollBack() bool {
-	return s == StateStaging || s == StateFencing || s == StateSafetySnapshot
+	return s == StateStaging || s == StateFencing || s == StateSafetySnapshot || s == StateTakingOver
 }
 
 // Request describes a restore.
@@ -73,9 +74,13 @@ type Request struct {
 	PublicKeys string `json:"public_keys,omitempty"`
 	// AllowsPartial permits a PARTIAL cut.
 	AllowsPartial bool `json:"allow_partial,omitempty"`
+	// TakesOver makes this cluster continue the history of the one that took the cut, which it fences. It needs base.FeatureTimelines.
+	TakesOver bool `json:"take_over,omitempty"`
 	// IsInitial restricts the request to a cluster that awaits its first restore, where it replaces any other running one.
 	// After the switch, a request for the same cut returns that operation. It needs base.FeatureInitialRestore.
 	IsInitial bool `json:"is_initial,omitempty"`
+	// Selector is what the user gave, if the client has resolved that to SnapshotID. The cluster only stores it.
+	Selector string `json:"selector,omitempty"`
 }
 
 // Plan is what a Request means for the cluster in its current state.
@@ -100,6 +105,8 @@ type Plan struct {
 	HasIDs bool `json:"has_ids,omitempty"`
 	// UsesCheckpoints is set if nodes have local checkpoints from which they may stage.
 	UsesCheckpoints bool `json:"uses_checkpoints"`
+	// TakeOver is set with Request.TakesOver.
+	TakeOver *TakeOver `json:"take_over,omitempty"`
 	// UnavailableShardCount counts shards that can be neither fenced nor snapshotted.
 	UnavailableShardCount int      `json:"unavailable_shard_count"`
 	Warnings              []string `json:"warnings,omitempty"`
@@ -120,6 +127,8 @@ type Operation struct {
 	SafetySnapshotID string          `json:"safety_snapshot_id,omitempty"`
 	// KeepsReplacedData is set from the switch until the safety snapshot has been read in full, or Salvage has replaced it.
 	KeepsReplacedData bool `json:"keeps_replaced_data,omitempty"`
+	// MayHaveFencedSource is set from StateTakingOver on. A rollback does not undo that fence.
+	MayHaveFencedSource bool `json:"may_have_fenced_source,omitempty"`
 	// IsResumed is set if the operation continues with the shards that a failed one staged.
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// IsResumable is set on a failed operation whose staged shards were kept for a repetition.

@@ -28,7 +28,8 @@ type Environment struct {
 	Peers        Peers
 	Repositories Repositories
 	Snapshots    Snapshots
-	// GroupClock is nil in a simulation.
+	// Sources and GroupClock are nil in a simulation.
+	Sources    Sources
 	GroupClock GroupClock
 	Logger     *slog.Logger
 }
@@ -149,6 +150,16 @@ type Peers interface {
 	ShardQuery(ctx context.Context, node base.NodeID, request ShardQueryRequest) (ShardQueryResponse, error)
 	Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]ReplicaState, error)
 	Salvage(ctx context.Context, node base.NodeID, request SalvageRequest) ([]byte, error)
+}
+
+// Sources observes and fences the clusters whose history this one takes over.
+type Sources interface {
+	// ObserveSource fails unless the timeline that continues the history of cut has stopped, or is this cluster's.
+	ObserveSource(ctx context.Context, location string, cut repository.Manifest) (TakeOver, error)
+	// CheckSourceUnchanged fails if that timeline has run since, or another one has superseded it.
+	CheckSourceUnchanged(ctx context.Context, planned TakeOver) error
+	// SupersedeSource repeats that check, makes this cluster's timeline the head, and stores the chain. It is idempotent.
+	SupersedeSource(ctx context.Context, term Term, operation Operation) error
 }
 
 // Repositories reads and writes the repository at a location.

@@ -27,6 +27,9 @@ func (s *storedState) findInitialRestore(request Request) (uint64, error) {
 	if !isSameSelector && request.SnapshotID != initial.SnapshotID {
 		return 0, fmt.Errorf("restore %d has already switched to snapshot %s, so %w", initial.ID, initial.SnapshotID, errNotAwaited)
 	}
+	if request.TakesOver && !initial.Request.TakesOver {
+		return 0, fmt.Errorf("restore %d has already switched without --take-over, so %w", initial.ID, errNotAwaited)
+	}
 	return initial.ID, nil
 }
 

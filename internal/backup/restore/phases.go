@@ -125,6 +125,12 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			c.Snapshots.ReportReadFailure(ctx, err)
 			return err
 		}
+		if operation.TakeOver != nil {
+			if err := c.Sources.CheckSourceUnchanged(ctx, *operation.TakeOver); err != nil {
+				operation.IsResumable = true
+				return err
+			}
+		}
 		if err := c.prepareSafetySnapshot(ctx, *operation, hasDamagedChains); err != nil {
 			return err
 		}
@@ -134,9 +140,10 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if err := c.fenceShards(ctx, operation, planned); err != nil {
 			return err
 		}
-		operation.State = StateStarting
 		if operation.needsSafetySnapshot() || operation.needsSalvage() {
 			operation.State = StateSafetySnapshot
+		} else {
+			operation.enterLastPhase()
 		}
 		if operation.needsSafetySnapshot() && c.canKeepReplacedData() {
 			return c.repeatFences(ctx, *operation, planned.ReplacedGeneration)
@@ -149,6 +156,13 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			operation.SafetySnapshotID, err = c.takeSafetySnapshot(ctx, *operation)
 		}
 		if err != nil {
+			return err
+		}
+		operation.enterLastPhase()
+
+	case StateTakingOver:
+		if err := c.takeOver(ctx, *operation, planned); err != nil {
+			operation.IsResumable = true
 			return err
 		}
 		operation.State = StateStarting

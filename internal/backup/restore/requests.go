@@ -70,6 +70,10 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		return Plan{}, storedPlacement{}, err
 	}
 	manifest, err := c.readManifest(ctx, request)
+	var takeOver *TakeOver
+	if err == nil && request.TakesOver {
+		takeOver, manifest, err = c.planTakeOver(ctx, request, manifest)
+	}
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "%w", err)
 	} else if errors.Is(err, repository.ErrAmbiguous) || errors.Is(err, repository.ErrPartial) {
@@ -97,8 +101,8 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	isMarked := manifest.IsPartial() || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
 	plan := Plan{
 		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
-		MayHavePartialTransactions: isMarked,
-		NodeCount:                  len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
+		MayHavePartialTransactions: isMarked, TakeOver: takeOver, Warnings: takeOver.describeSupersededCluster(current.ClusterID),
+		NodeCount: len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
 		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards), TransactionChecksum: planChecksum(manifest, isMarked, current.ClusterVersion),
 	}
 	if err := cmp.Or(c.checkSource(ctx, plan), plan.checkRequest(request)); err != nil {

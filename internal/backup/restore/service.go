@@ -22,6 +22,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
@@ -87,6 +88,7 @@ func NewService(config Config) *Service {
 	s.core = NewCore(Environment{
 		Scheduler: runtimeScheduler{startTime: time.Now()}, Member: s.Member, Host: s.Host, Store: s.Store, Snapshots: s.Snapshots,
 		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, GroupClock: s.Host, Logger: s.Logger,
+		Sources: registerSources{s, &witness.Client{OpenDriver: s.Keys.OpenDriver}},
 	})
 	s.Transport.HandleStream(copyMethod, s.serveCopy)
 	s.Member.SetErasureGuard(s.keepReplacedGenerations)

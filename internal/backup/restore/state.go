@@ -231,7 +231,7 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 		}
 		*running = next
 		switch next.State {
-		case StateStaging, StateSafetySnapshot:
+		case StateStaging, StateSafetySnapshot, StateTakingOver:
 			return nil
 		case StateFencing:
 			change.update.Replacement = &system.Replacement{IsRunning: true, FencedShards: planned.UnavailableShards}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -50,7 +51,9 @@ func planComparison(ctx context.Context, before, after *Snapshot, slots slotRang
 	if plan.after, err = after.newShardPlan(ctx, slots, options.IncludesIDs); err != nil {
 		return plan, err
 	}
-	if options.RequiresAllIDs && plan.hasRetiredLaterIDs() && before.Manifest.IsOfCluster(after.Manifest.GetSeries()) {
+	hasRetiredIDs := plan.hasRetiredLaterIDs() && before.Manifest.IsOfCluster(after.Manifest.GetSeries()) ||
+		!options.IDsListedTime.IsZero() && plan.after.hasRetiredIDsSince(options.IDsListedTime)
+	if options.RequiresAllIDs && hasRetiredIDs {
 		return plan, ErrIDsExpired
 	}
 	if before.Manifest.Generation != after.Manifest.Generation {
@@ -85,12 +88,15 @@ func (c comparisonPlan) hasRetiredLaterIDs() bool {
 	if !header.HasIDs || header.GetOldestBucket() <= c.before.state.Header.OpenBucket {
 		return false
 	}
-	if before.Generation == c.after.snapshot.Manifest.Generation {
-		return true
-	}
+	return before.Generation == c.after.snapshot.Manifest.Generation || c.after.hasRetiredIDsSince(before.CutTime)
+}
+
+// hasRetiredIDsSince reports whether the shard has retired a bucket that was open at startTime or later.
+func (p *shardPlan) hasRetiredIDsSince(startTime time.Time) bool {
+	header := &p.state.Header
 	// A restore may bring higher buckets, whose times it sets to 0. A bucket that is opened later is numbered by the Unix time.
 	hasRestoredBucket := header.OpenedMillis == 0 || len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis == 0
-	return !hasRestoredBucket && int64(header.GetOldestBucket()) > before.CutTime.Unix()
+	return header.HasIDs && !hasRestoredBucket && int64(header.GetOldestBucket()) > startTime.Unix()
 }
 
 // narrowToIncrements restricts two plans, in either order, to the pieces between their cuts. It reports whether that is possible.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -61,6 +62,8 @@ type ChangeOptions struct {
 	MayRepeat bool
 	// RequiresAllIDs makes the scan return ErrIDsExpired if an id may have been both committed and retired between the cuts.
 	RequiresAllIDs bool
+	// IDsListedTime, unless zero, extends RequiresAllIDs to cuts of different clusters. It covers the ids that were committed after that time.
+	IDsListedTime time.Time
 	// FollowsRollback makes WriteFeedLines report a restore, because the cut after may lack writes that the cut before has.
 	FollowsRollback bool
 	// MaxPartCount limits the ranges into which one shard is divided. 0 means runtime.GOMAXPROCS.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
 
 // cutFinder finds the cuts of a cluster in order, through its changes of series.
@@ -17,10 +18,18 @@ type cutFinder struct {
 	stores   []*store
 	graph    seriesGraph
 	position repository.Manifest
-	// current is the series of reader. Its cuts before minGeneration are omitted.
-	current       *series
-	reader        *repository.SeriesReader
-	minGeneration base.Generation
+	// current is the series of reader.
+	current *series
+	reader  *repository.SeriesReader
+	// chain is the register of current. timeline is that of the cuts that the feed lists, or empty before the first cut of a chosen series.
+	chain    witness.Chain
+	timeline string
+	// hasReachedBranch is set once reader has returned a cut of a later timeline, which the feed has not listed.
+	hasReachedBranch bool
+	// entry is the step by which the feed has entered current.
+	entry transition
+	// listedTime is that of the branchEntry that the feed has passed since position. Run clears it.
+	listedTime time.Time
 	// hasPassedRollback is set on entering a series whose writer may have lacked the data of position. Run clears it.
 	hasPassedRollback bool
 	// chosenIDs has the series that the user has chosen and the feed has not reached, and chosen the next step to the first of them.
@@ -52,22 +61,41 @@ func newCutFinder(ctx context.Context, options Options) (c *cutFinder, err error
 	if first == nil {
 		return nil, fmt.Errorf("%w: it has no statement of series %s, as after release 0.1, which recorded no sequence of cuts", repository.ErrSequenceMissing, options.From.GetSeries())
 	}
-	// A consumer keeps its flags after the feed has passed that series.
-	named := c.graph.findSeries(options.Series)
-	isPassed := options.Series == first.getClusterID() || c.graph.listAncestors(first)[options.Series] ||
-		named != nil && named.hasCuts() && !named.getLastTime().After(c.position.CutTime) && !c.graph.listAncestors(named)[first.Series] && named.Time.Before(first.Time)
-	if options.Series != "" && !isPassed {
+	c.current, c.timeline = first, options.From.GetTimeline()
+	if options.Series != "" && options.Series != first.Series || options.To != nil && options.To.GetTimeline() != c.timeline {
+		if err := c.updateChain(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if options.Series != "" && c.needsChoice(options.Series) {
 		c.chosenIDs = append(c.chosenIDs, options.Series)
 	}
 	if to := options.To; to != nil {
 		// A record of the order of two series counts before their clocks.
 		last := c.graph.findSeries(to.GetSeries())
-		if to.Precedes(options.From) && (last == nil || last.Series == first.Series || !c.graph.listAncestors(last)[first.Series]) {
+		isEarlier := to.Precedes(options.From) && (last == nil || last.Series == first.Series || !c.graph.listAncestors(last)[first.Series])
+		if isEarlier && !c.followsBranch(*to) || c.isEarlierTimeline(to.GetTimeline()) {
 			return nil, fmt.Errorf("--from %s was cut after --to %s", options.From.ID, to.ID)
 		}
 		c.chosenIDs = append(c.chosenIDs, to.GetSeries())
 	}
-	return c, c.enterSeries(ctx, transition{next: first})
+	c.entry = transition{next: first}
+	c.reader = c.entry.newReader(c.position)
+	return c, c.planChoice(ctx)
+}
+
+// needsChoice reports whether the feed has neither passed the series id, after which a consumer keeps its flags, nor reaches it by the register.
+func (c *cutFinder) needsChoice(id string) bool {
+	first, named := c.current, c.graph.findSeries(id)
+	if id == first.getClusterID() || c.graph.listAncestors(first)[id] {
+		return false
+	}
+	if named == nil {
+		return !slices.ContainsFunc(c.chain, func(entry witness.Timeline) bool { return entry.ClusterID == id })
+	}
+	isOlder := named.hasCuts() && !named.getLastTime().After(c.position.CutTime) && !c.graph.listAncestors(named)[first.Series] && named.Time.Before(first.Time)
+	isSuperseded := named.Register == "" && c.isEarlierTimeline(named.getLastTimeline())
+	return !isOlder && !isSuperseded && !c.hasLaterTimeline(named)
 }
 
 func (c *cutFinder) warnOnce(format string, arguments ...any) {
@@ -86,22 +114,42 @@ func (c *cutFinder) continuesPosition(step transition) bool {
 }
 
 func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
-	if c.current != nil {
-		if c.current.Head.LacksCut(step.origin.LastCut) {
-			return newMissingSeriesError(step.next, &step.origin)
-		}
-		c.hasPassedRollback = c.hasPassedRollback || !c.continuesPosition(step)
-		c.isLeft[c.current.Series] = c.chosen == nil
+	if c.current.Head.LacksCut(step.origin.LastCut) {
+		return newMissingSeriesError(step.next, &step.origin)
+	}
+	c.hasPassedRollback = c.hasPassedRollback || step.branch != nil || !c.continuesPosition(step)
+	c.isLeft[c.current.Series] = c.chosen == nil
+	if step.next.Series != c.current.Series {
 		c.warnOnce("the feed leaves series %s, and continues in series %s", c.current.Series, step.next.Series)
 	}
-	if step.omitsRestores {
-		c.warnOnce("series %s has earlier restores, as of a drill; the feed omits its cuts before generation %d, which --from can still list", step.next.Series, step.generation)
+	switch isOtherRegister := step.next.getClusterID() != c.current.getClusterID() || step.next.Register != c.current.Register; {
+	case step.branch != nil:
+		clear(c.isLeft)
+		c.timeline = step.branch.timeline
+		if c.listedTime.IsZero() || step.branch.listedTime.Before(c.listedTime) && !step.branch.listedTime.IsZero() {
+			c.listedTime = step.branch.listedTime
+		}
+	case isOtherRegister:
+		c.chain, c.timeline = nil, ""
+	case c.position.GetClusterID() != step.next.getClusterID():
+		step.generation = c.entry.generation // The cluster has changed its series before its first cut of the restored data.
 	}
-	c.current, c.minGeneration, c.chosen = step.next, step.generation, nil
-	c.reader = repository.NewSeriesReader(c.current.store.source, c.current.Series, c.position)
-	c.reader.MinGeneration = c.minGeneration
-	for len(c.chosenIDs) > 0 && c.chosenIDs[0] == c.current.Series {
-		c.chosenIDs = c.chosenIDs[1:]
+	c.current, c.entry, c.chosen, c.hasReachedBranch = step.next, step, nil, false
+	c.reader = step.newReader(c.position)
+	return c.planChoice(ctx)
+}
+
+// planChoice sets chosen, unless the feed has reached each of chosenIDs, or the register leads towards the first.
+func (c *cutFinder) planChoice(ctx context.Context) error {
+	for ; len(c.chosenIDs) > 0; c.chosenIDs = c.chosenIDs[1:] {
+		if isEnd := c.To != nil && len(c.chosenIDs) == 1; isEnd && c.To.GetTimeline() != c.getTimeline() {
+			if err := c.updateChain(ctx); err != nil || c.followsBranch(*c.To) {
+				return err
+			}
+		}
+		if c.chosenIDs[0] != c.current.Series {
+			break
+		}
 	}
 	if len(c.chosenIDs) == 0 {
 		return nil
@@ -113,8 +161,8 @@ func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 	if c.graph.listAncestors(c.current)[target.Series] {
 		return fmt.Errorf("series %s precedes series %s; %s", target.Series, c.current.Series, SkipAdvice)
 	}
-	chosen, err := c.graph.findFirstTransition(ctx, c.current, target, c.position)
-	c.chosen = &chosen
+	chosen, err := c.findFirstTransition(ctx, target)
+	c.chosen = chosen
 	return err
 }
 
@@ -127,34 +175,45 @@ func (c *cutFinder) updateGraph(ctx context.Context) (err error) {
 	if current == nil {
 		return nil // The reader reports that.
 	}
-	if current.store != c.current.store {
-		c.reader = repository.NewSeriesReader(current.store.source, current.Series, c.position)
-		c.reader.MinGeneration = c.minGeneration
+	hasOtherStore := current.store != c.current.store
+	if c.current, c.entry.next = current, current; hasOtherStore {
+		c.reader, c.hasReachedBranch = c.entry.newReader(c.position), false
 	}
-	c.current = current
 	return nil
 }
 
-// readCut returns the next result of read that belongs to the feed, or nil.
+// readCut returns the next result of read that belongs to the feed, or nil if the series has no further cut of the current timeline.
 func (c *cutFinder) readCut(ctx context.Context, read func(context.Context) (*repository.Manifest, error)) (*repository.Manifest, error) {
-	for {
+	for !c.hasReachedBranch {
 		next, err := read(ctx)
 		switch {
 		case next == nil || err != nil:
 			return nil, err
-		case c.isAfterBranch(next):
+		case c.isAfterClone(next):
 			if err := c.enterChosenSeries(ctx); err != nil {
 				return nil, err
 			}
 			return c.searchCut(ctx)
-		case next.Generation >= c.minGeneration:
-			return next, nil
+		case next.Generation < c.entry.generation:
+			continue
+		case c.timeline != "" && next.GetTimeline() != c.timeline:
+			if err := c.updateChain(ctx); err != nil {
+				return nil, err
+			}
+			c.hasReachedBranch = c.listBranches().HasTimeline(next.GetTimeline())
+			if c.hasReachedBranch || c.position.GetSeries() != c.current.Series && c.isEarlierTimeline(next.GetTimeline()) {
+				continue
+			}
+			c.hasPassedRollback = true
 		}
+		c.timeline = next.GetTimeline()
+		return next, nil
 	}
+	return nil, nil
 }
 
-// isAfterBranch reports whether another copy of the cluster took next after the chosen series had started.
-func (c *cutFinder) isAfterBranch(next *repository.Manifest) bool {
+// isAfterClone reports whether another copy of the cluster took next after the chosen series had started.
+func (c *cutFinder) isAfterClone(next *repository.Manifest) bool {
 	switch {
 	case c.chosen == nil:
 		return false
@@ -187,21 +246,24 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 			return nil, err
 		}
 		next, err := c.readCut(ctx, c.reader.ReadCut)
-		if next != nil || err != nil || c.To != nil && c.chosen == nil {
+		if next != nil || err != nil || c.To != nil && len(c.chosenIDs) == 0 {
 			return next, err
 		}
-		if c.chosen != nil {
+		if c.chosen != nil && !c.hasReachedBranch {
 			if err := c.enterChosenSeries(ctx); err != nil {
 				return nil, err
 			}
 			continue
 		}
-		successor, refusal := c.selectSuccessor(ctx)
+		if err := c.updateChain(ctx); err != nil {
+			return nil, err
+		}
+		step, refusal := c.selectSuccessor(ctx)
 		if errors.Is(refusal, errNoAnswer) && c.Follows {
 			c.warnOnce("waiting for the repository: %v", errNoAnswer)
 			return nil, nil
 		}
-		if successor == nil && refusal == nil {
+		if step == nil && refusal == nil {
 			return nil, nil
 		}
 		// The series may have got its last cut since it was read.
@@ -211,16 +273,18 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 		if refusal != nil {
 			return nil, refusal
 		}
-		if c.isLeft[successor.Series] {
-			return nil, fmt.Errorf("the predecessors of series %s form a cycle: %w", successor.Series, base.ErrCorrupt)
+		if step.branch == nil && c.isLeft[step.next.Series] {
+			return nil, fmt.Errorf("the predecessors of series %s form a cycle: %w", step.next.Series, base.ErrCorrupt)
 		}
-		if err := c.enterSeries(ctx, transition{next: successor, origin: *successor.findPredecessor(c.current.Series)}); err != nil {
+		if err := c.enterSeries(ctx, *step); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// listSeries returns the other series that isSelected accepts.
+// listSeries returns the other series that isSelected accepts, without those that only the register may lead to.
 func (c *cutFinder) listSeries(isSelected func(*series) bool) []*series {
-	return slices.DeleteFunc(slices.Clone(c.graph), func(s *series) bool { return s.Series == c.current.Series || !isSelected(s) })
+	return slices.DeleteFunc(slices.Clone(c.graph), func(s *series) bool {
+		return s.Series == c.current.Series || c.hasLaterTimeline(s) && s.getStartTimeline() != c.getTimeline() || !isSelected(s)
+	})
 }

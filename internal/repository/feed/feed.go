@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
@@ -42,8 +43,10 @@ type Options struct {
 	To      *repository.Manifest
 	Follows bool
 	// Series, unless empty, is the series that the user has chosen. It can be of a cluster that has restored a cut of this one.
-	Series  string
-	Changes contents.ChangeOptions
+	Series string
+	// Generations chooses where the feed enters a cluster that has restored several cuts without a take-over.
+	Generations []base.Generation
+	Changes     contents.ChangeOptions
 	// Warn receives messages for the operator.
 	Warn func(message string)
 }
@@ -82,6 +85,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		}
 		if err == nil {
 			options.Changes.FollowsRollback, cuts.hasPassedRollback = cuts.hasPassedRollback, false
+			options.Changes.IDsListedTime, cuts.listedTime = cuts.listedTime, time.Time{}
 			err = contents.WriteFeedLines(ctx, before, after, options.Changes, output)
 		}
 		if err != nil {
@@ -120,7 +124,7 @@ func (c *cutFinder) waitForCut(ctx context.Context) (next *repository.Manifest, 
 		if !c.checkTime.IsZero() {
 			next, err = c.readCut(ctx, c.reader.PollCut)
 		}
-		isCheckDue := !c.Follows || time.Since(c.checkTime) >= checkInterval
+		isCheckDue := !c.Follows || c.hasReachedBranch || time.Since(c.checkTime) >= checkInterval
 		if next == nil && err == nil && isCheckDue {
 			next, err = c.searchCut(ctx)
 			c.checkTime = time.Now()

@@ -2,7 +2,10 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -74,9 +77,19 @@ func isAtOrBefore(cut, limit repository.Manifest) bool {
 	return cut.GetSeries() == limit.GetSeries() && !limit.Precedes(cut)
 }
 
-// selectFirstRestore returns the one of restores at which a consumer at position enters their series: the first after position,
-// or else the last. The earlier ones can be drills, or the consumer can have their cuts already.
-func selectFirstRestore(restores []repository.Event, position repository.Manifest) repository.Event {
-	index := slices.IndexFunc(restores, func(restore repository.Event) bool { return restore.Time.After(position.CutTime) })
-	return restores[(index+len(restores))%len(restores)]
+// selectRestore returns the one of restores at which the feed enters the series s of a fork. One before the position can be a drill,
+// a cluster's real start, or listed already, and only the user knows which.
+func (c *cutFinder) selectRestore(s *series, restores []repository.Event) (repository.Event, error) {
+	var choices []string
+	for _, restore := range restores {
+		if slices.Contains(c.Generations, restore.Generation) {
+			return restore, nil
+		}
+		choices = append(choices, fmt.Sprintf("%d (%s, restored at %s)", restore.Generation, restore.Snapshot.ID, restore.Time.Format(time.RFC3339)))
+	}
+	if len(restores) == 1 || restores[0].Time.After(c.position.CutTime) {
+		return restores[0], nil
+	}
+	return repository.Event{}, fmt.Errorf("%w: series %s has restored several cuts of other clusters without --take-over; choose the first restore to list with --source-generation: %s",
+		repository.ErrAmbiguous, s.Series, strings.Join(choices, ", "))
 }

@@ -2,10 +2,10 @@ package feed
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
 )
@@ -19,6 +19,11 @@ func (r testRepository) restoreCut(builder *contentstest.Builder, cut repository
 	builder.PublishChange(repository.Change{Time: time.Now(), Events: []repository.Event{{Kind: repository.EventRestore, Snapshot: cut.GetLink(), Generation: builder.Generation}}})
 	builder.ResetChains()
 	return builder
+}
+
+// chooseLastRestore returns the options that enter the fork standby at its last restore.
+func chooseLastRestore(standby *contentstest.Builder, from repository.Manifest) Options {
+	return Options{From: from, Series: standbyID, Generations: []base.Generation{standby.Generation}}
 }
 
 func TestFeedAsksAboutARepeatedRecovery(t *testing.T) {
@@ -70,9 +75,8 @@ func TestFeedAsksAboutAStandbyThatStartedBeforeItsPosition(t *testing.T) {
 		r.expectValues(Options{From: from, Series: clusterID, Follows: true}, "", context.DeadlineExceeded)
 		stop()
 		r.expectRefusal(Options{From: from, Series: clusterID}, "", standbyID, "--source-cluster")
-		if warnings := r.expectValues(Options{From: from, Series: standbyID}, "!c", nil); !strings.Contains(warnings, "earlier restores") {
-			t.Errorf("warnings = %q, expected one about the omitted drill", warnings)
-		}
+		r.expectRefusal(Options{From: from, Series: standbyID}, "", "--source-generation: 2 (", ", 3 (")
+		r.expectValues(chooseLastRestore(standby, from), "!c", nil)
 	})
 }
 
@@ -83,9 +87,8 @@ func TestFeedOmitsADrillOfTheCutThatAStandbyRestoresAgain(t *testing.T) {
 		r.publishValue(r.restoreCut(standby, restored), "x")
 		from := r.publishValue(production, "b")
 		r.publishValue(r.restoreCut(standby, restored), "c")
-		if warnings := r.expectValues(Options{From: from, Series: standbyID}, "!c", nil); !strings.Contains(warnings, "earlier restores") {
-			t.Errorf("warnings = %q, expected one about the omitted drill", warnings)
-		}
+		r.expectRefusal(Options{From: from, Series: standbyID}, "", "--source-generation: 2 (", ", 3 (")
+		r.expectValues(chooseLastRestore(standby, from), "!c", nil)
 	})
 }
 
@@ -96,7 +99,8 @@ func TestFeedRepeatsNoCutAfterASecondFailover(t *testing.T) {
 		listed := r.publishValue(r.restoreCut(standby, restored), "b")
 		from := r.publishValue(r.restoreCut(production, listed), "c")
 		r.publishValue(r.restoreCut(standby, restored), "d")
-		r.expectValues(Options{From: from, Series: standbyID}, "!d", nil)
+		r.expectRefusal(Options{From: from, Series: standbyID}, "", "--source-generation")
+		r.expectValues(chooseLastRestore(standby, from), "!d", nil)
 	})
 }
 
@@ -109,9 +113,9 @@ func TestFeedEntersAStandbyWhoseEarlierCutsHaveExpired(t *testing.T) {
 		r.publishValue(r.restoreCut(standby, from), "c")
 		last := r.publishValue(standby, "d")
 		standby.PublishChange(repository.Change{Time: time.Now(), OldestNumber: lastDrillCut.SequenceNumber})
-		r.expectValues(Options{From: from, Series: standbyID}, "!cd", nil)
+		r.expectValues(chooseLastRestore(standby, from), "!cd", nil)
 
 		standby.PublishChange(repository.Change{Time: time.Now(), OldestNumber: last.SequenceNumber})
-		r.expectValues(Options{From: from, Series: standbyID}, "", repository.ErrPositionExpired)
+		r.expectValues(chooseLastRestore(standby, from), "", repository.ErrPositionExpired)
 	})
 }

@@ -146,25 +146,39 @@ type transition struct {
 	origin repository.Predecessor
 	// generation, unless 0, is that in which another cluster has restored a cut. Its earlier cuts have other data.
 	generation base.Generation
-	// omitsRestores is set if next has restored another cluster's cut in an earlier generation too.
-	omitsRestores bool
+	// branch is set if the register leads to next.
+	branch *branchEntry
 	// isRecorded is false if the repository does not say that next follows the current series.
 	isRecorded bool
 }
 
-// findFirstTransition returns the first step on the way from current, which has the cut position, to target.
-func (g seriesGraph) findFirstTransition(ctx context.Context, current, target *series, position repository.Manifest) (transition, error) {
+// newReader returns a reader of the cuts of t.next that follow position.
+func (t transition) newReader(position repository.Manifest) *repository.SeriesReader {
+	if t.branch != nil && t.branch.previous != nil && position.GetSeries() != t.next.Series {
+		position = *t.branch.previous
+	}
+	reader := repository.NewSeriesReader(t.next.store.source, t.next.Series, position)
+	reader.MinGeneration = t.generation
+	return reader
+}
+
+// findFirstTransition returns the first step on the way from the current series to target, or nil if that way starts with a branch.
+func (c *cutFinder) findFirstTransition(ctx context.Context, target *series) (*transition, error) {
+	g, current, position := c.graph, c.current, c.position
 	isAncestor := g.listAncestors(current)
 	for range g { // The bound ends a forged cycle.
-		step, parent := transition{next: target}, g.findParent(target, current.Series)
+		step, parent := &transition{next: target}, g.findParent(target, current.Series)
 		if target.getClusterID() != current.getClusterID() {
 			restores, err := target.listForeignRestores(ctx)
 			if err != nil {
 				return step, err
 			}
 			if len(restores) > 0 {
-				restore := selectFirstRestore(restores, position)
-				step.generation, step.omitsRestores = restore.Generation, restore.Generation != restores[0].Generation
+				restore, err := c.selectRestore(target, restores)
+				if err != nil {
+					return nil, err
+				}
+				step.generation = restore.Generation
 				if step.isRecorded, err = g.isRepeatedRecovery(ctx, current, restore); step.isRecorded || err != nil {
 					return step, err
 				}
@@ -187,6 +201,9 @@ func (g seriesGraph) findFirstTransition(ctx context.Context, current, target *s
 		if known == nil {
 			return step, newMissingSeriesError(target, parent)
 		}
+		if c.hasLaterTimeline(known) {
+			return nil, nil
+		}
 		// An older series of the same cluster is an ancestor whose record is missing, or else a dead end.
 		if known.getClusterID() == current.getClusterID() && !known.getLastTime().After(position.CutTime) && !g.listAncestors(known)[current.Series] {
 			step.isRecorded = false
@@ -194,7 +211,7 @@ func (g seriesGraph) findFirstTransition(ctx context.Context, current, target *s
 		}
 		target = known
 	}
-	return transition{}, fmt.Errorf("the predecessors of series %s form a cycle: %w", target.Series, base.ErrCorrupt)
+	return nil, fmt.Errorf("the predecessors of series %s form a cycle: %w", target.Series, base.ErrCorrupt)
 }
 
 func newMissingSeriesError(s *series, parent *repository.Predecessor) error {

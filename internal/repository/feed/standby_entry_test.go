@@ -40,19 +40,19 @@ func TestFeedEntersAStandbyWithoutRecoveryPoints(t *testing.T) {
 		standby.Set("key", "u", 0)
 		standby.Publish() // An upload that no command accepts as a cut.
 		r.expireStatements(standby)
-		r.expectValues(Options{From: from, Series: standbyID}, "", nil)
+		r.expectValues(chooseLastRestore(standby, from), "", nil)
 
 		standby.Kind = repository.KindManual
 		first := r.publishValue(standby, "c")
-		r.expectValues(Options{From: from, Series: standbyID}, "!c", nil)
+		r.expectValues(chooseLastRestore(standby, from), "!c", nil)
 		r.publishValue(standby, "d")
 		r.expireStatements(standby)
-		r.expectValues(Options{From: from, Series: standbyID}, "!cd", nil)
+		r.expectValues(chooseLastRestore(standby, from), "!cd", nil)
 
 		setRecoveryInterval(standby, "1m")
-		r.expectValues(Options{From: from, Series: standbyID}, "!cd", nil)
+		r.expectValues(chooseLastRestore(standby, from), "!cd", nil)
 		deleteSnapshot(r, standby, first)
-		r.expectValues(Options{From: from, Series: standbyID}, "", repository.ErrPositionExpired)
+		r.expectValues(chooseLastRestore(standby, from), "", repository.ErrPositionExpired)
 	})
 }
 
@@ -82,9 +82,9 @@ func TestFeedStopsAtAnExpiredPointAfterTheRestoreOfAStandby(t *testing.T) {
 				standby.PublishChange(restore)
 			}
 			r.publishValue(standby, "d")
-			r.expectValues(Options{From: from, Series: standbyID}, "!cd", nil)
+			r.expectValues(chooseLastRestore(standby, from), "!cd", nil)
 			r.expireStatements(standby)
-			r.expectValues(Options{From: from, Series: standbyID}, "", repository.ErrPositionExpired)
+			r.expectValues(chooseLastRestore(standby, from), "", repository.ErrPositionExpired)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +11,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// selectSuccessor returns the series that is known to continue the current one. Without one, it fails if the repository
-// has later cuts that can be those of the feed's cluster.
-func (c *cutFinder) selectSuccessor(ctx context.Context) (*series, error) {
+// selectSuccessor returns the step to the series that is known to continue the current timeline, or else to the next timeline.
+// Without one, it fails if the repository has later cuts that can be those of the feed's cluster.
+func (c *cutFinder) selectSuccessor(ctx context.Context) (*transition, error) {
 	children := c.listSeries(func(s *series) bool { return s.hasCuts() && c.isChild(s) })
 	own := slices.DeleteFunc(slices.Clone(children), func(s *series) bool { return !c.hasSameWriter(s) })
 	if len(own) > 0 {
@@ -22,24 +23,35 @@ func (c *cutFinder) selectSuccessor(ctx context.Context) (*series, error) {
 	if err != nil {
 		return nil, err
 	}
+	branch, branchErr := c.findBranch(ctx)
+	if branch != nil || branchErr != nil {
+		// The register names the successor, so no fork or clone can have replaced the cluster.
+		hasOtherRegister := func(s *series) bool {
+			return s.getClusterID() != c.current.getClusterID() || s.Register != c.current.Register
+		}
+		children, later = slices.DeleteFunc(children, hasOtherRegister), slices.DeleteFunc(later, hasOtherRegister)
+	}
 	if err := c.checkOwnSeries(later); err != nil {
 		return nil, err
 	}
 	if hasMoved, err := c.checkLocations(ctx); hasMoved || err != nil {
 		return nil, err
 	}
-	var heirs []*series
+	var replacements []*series
 	for _, child := range children {
 		if hasReplaced, err := c.writers.hasReplaced(ctx, child, child.findPredecessor(c.current.Series)); err != nil {
 			return nil, err
 		} else if hasReplaced {
-			heirs = append(heirs, child)
+			replacements = append(replacements, child)
 		}
 	}
-	if len(heirs) > 0 {
-		return c.selectOnly(heirs)
+	if len(replacements) > 0 {
+		return c.selectOnly(replacements)
 	}
-	return nil, c.checkOtherWriters(ctx, later)
+	if err := cmp.Or(c.checkOtherWriters(ctx, later), branchErr); err != nil {
+		return nil, err
+	}
+	return branch, nil
 }
 
 func (c *cutFinder) isChild(s *series) bool {
@@ -52,11 +64,11 @@ func (c *cutFinder) hasSameWriter(child *series) bool {
 	return repository.IsSameScope(child.Scope, child.findPredecessor(c.current.Series).Scope)
 }
 
-func (c *cutFinder) selectOnly(successors []*series) (*series, error) {
+func (c *cutFinder) selectOnly(successors []*series) (*transition, error) {
 	if len(successors) > 1 {
 		return nil, fmt.Errorf("%w: series %s each follow series %s; choose one with --source-cluster", repository.ErrAmbiguous, joinIDs(successors), c.current.Series)
 	}
-	return successors[0], nil
+	return &transition{next: successors[0], origin: *successors[0].findPredecessor(c.current.Series)}, nil
 }
 
 // listLaterSeries returns the series that may have the cluster's data of a time after the position: its own, those of
@@ -148,8 +160,8 @@ func newUnknownOriginError(current *series, candidates []*series) error {
 func (c *cutFinder) checkOtherWriters(ctx context.Context, later []*series) error {
 	scope := c.graph.findScope(c.current)
 	if len(later) == 0 {
-		if c.Follows && c.writers.isLongStopped(ctx, c.current, scope) {
-			c.warnOnce("the cluster of series %s has stopped or cannot write to the repository; if a new cluster replaces it in another repository, "+
+		if c.Follows && len(c.listBranches()) == 0 && c.writers.isLongStopped(ctx, c.current, scope) {
+			c.warnOnce("the cluster of series %s has stopped or cannot write to the repository; if a new cluster replaces it in another repository without --take-over, "+
 				"give that as --repository, this one as --from-repository, and its id as --source-cluster", c.current.Series)
 		}
 		return nil
@@ -190,10 +202,9 @@ func (c *cutFinder) checkLocation(ctx context.Context, s *series) (hasMoved bool
 	if errors.Is(err, context.DeadlineExceeded) { // Other errors pass, because a reader of cuts needs no access to the registers.
 		return false, wrapObservationError(ctx, err)
 	}
-	isKnown := slices.ContainsFunc(c.stores, func(store *store) bool { return repository.IsSameLocation(notice.Repository, store.location) })
 	// The notice of a write pause also names the repository, and only StoredIn tells it from that of a move.
 	isPause := notice.StoredIn == notice.Repository || notice.StoredIn == "" && c.Series == s.Series
-	if notice.Repository == "" || isKnown || isPause || notice.TopologyVersion == c.aliasVersion {
+	if notice.Repository == "" || c.hasStore(notice.Repository) || isPause || notice.TopologyVersion == c.aliasVersion {
 		return false, nil
 	}
 	message := fmt.Sprintf("the cluster now writes to the repository %.200q; give that as --repository, and this one as --from-repository", notice.Repository)

@@ -3,7 +3,7 @@
 import { createElement, formatBytes, formatCount, formatDateTime, formatSeconds, updateContent } from "./dom.js";
 
 // In these states of a restore the shards are fenced.
-const FENCED_STATES = ["FENCING", "SAFETY_SNAPSHOT", "STARTING"];
+const FENCED_STATES = ["FENCING", "SAFETY_SNAPSHOT", "TAKING_OVER", "STARTING"];
 
 function createItem(condition, title, text, fraction) {
   return createElement("div", { class: condition }, createElement("span", { class: "status" }, title),

@@ -26,8 +26,6 @@ var (
 	addressMethod = transport.Method[announcements, announcements]{Name: "cluster.addresses"}
 	// processMethod returns the callee's system.Node.Incarnation.
 	processMethod = transport.Method[struct{}, uint64]{Name: "identity.get_process", IsProbe: true}
-	// instanceMethod must succeed before a node of release 0.2.1 calls addressMethod.
-	instanceMethod = transport.Method[map[string]any, struct{}]{Name: "cluster.check_instance"}
 )
 
 // announcements holds the peer addresses that nodes have stated for themselves.
@@ -60,7 +58,6 @@ func (b *addressBook) listen() {
 	addressMethod.Handle(b.Transport, b.handleAnnouncement)
 	processMethod.Handle(b.Transport, func(context.Context, base.NodeID, struct{}) (uint64, error) { return b.Incarnation, nil })
 	system.ServeRelay(b.Transport, processMethod)
-	instanceMethod.Handle(b.Transport, func(context.Context, base.NodeID, map[string]any) (struct{}, error) { return struct{}{}, nil })
 	if b.GetTopology() != nil {
 		b.wasMoved = b.isMoved()
 		b.Routines.Go(b.exchangeAddresses)

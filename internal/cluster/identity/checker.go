@@ -239,6 +239,7 @@ func (c *checker) admitProcess(ctx context.Context) error {
 		if err := c.timelines.StoreAcceptance(givenUpNodes, !c.start.isRecordRead[c.GetID()]); err != nil {
 			return err
 		}
+		c.Transport.RecheckPeers()
 	}
 	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
 		c.HasCopiedDisk.Store(true)
@@ -360,9 +361,6 @@ func (c *checker) askWitness(ctx context.Context, cached *topology.Topology, id 
 		}
 	}
 	response, callErr := checkMethod.Call(ctx, c.Transport, id, request)
-	response = c.start.resolveLegacyOrigin(response, func(request legacyOriginRequest) (uint8, error) {
-		return legacyOriginMethod.Call(ctx, c.Transport, id, request)
-	})
 	if response.FirstTermAfterLoss != 0 {
 		if err := c.compareTails(ctx, id, response.FirstTermAfterLoss); err != nil {
 			return checkResponse{}, err

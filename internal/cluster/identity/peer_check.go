@@ -10,7 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// CheckPeer returns an error if the cluster has excluded node, or certificate, for good. node is 0 for a
+// CheckPeer returns an error if the cluster has excluded node or certificate, or is about to. node is 0 for a
 // server that has not joined, and certificate is nil without TLS.
 func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error {
 	current := g.GetTopology()
@@ -19,6 +19,9 @@ func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error
 	}
 	isRevoked := slices.Contains(current.RevokedCertificates, system.ComputeCertificateID(certificate))
 	switch {
+	case node > current.LastNodeID && g.AreShardsSuspended.Load():
+		// It would take the topology of the accepted disks for its own, and rejoin, before a timeline has superseded it.
+		return fmt.Errorf("node %d may have joined after the state of this accepted disk, whose last node id is %d", node, current.LastNodeID)
 	case slices.Contains(current.LostNodes, node):
 		return fmt.Errorf("%w: %w", newExclusionError(node), system.ErrLost)
 	case isRevoked && slices.Contains(current.RemovedNodes, node):

@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
@@ -70,7 +71,11 @@ func (c *headCheck) getResult() error {
 
 // GetFenceError returns the last result of CheckFence, and does no I/O.
 func (g *Grantor) GetFenceError() error {
-	return cmp.Or(g.holder.timelines.GetSupersession(), g.holder.headCheck.getResult())
+	result := g.holder.headCheck.getResult()
+	if last, isRefusal := errors.AsType[*refusalError](result); isRefusal && errors.Is(last, timeline.ErrNotAdopted) && last.scopeID != witness.GetScope(g.holder.GetTopology()).ID {
+		result = nil // The node has entered that timeline since.
+	}
+	return cmp.Or(g.holder.timelines.GetSupersession(), result)
 }
 
 // CheckFence fails unless the cluster's timeline is the head. It waits for a check that is at most maxHeadCheckAge old. An

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/cluster/timeline"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
@@ -39,7 +40,11 @@ func (g *Grantor) EndTimelineWait() {
 func (g *Grantor) MaintainRegister() {
 	var aligned witness.Chain
 	var alignmentTime time.Time
-	for syncutil.Sleep(g.Context(), leaseRetryInterval) == nil {
+	for startTime := time.Now(); syncutil.Sleep(g.Context(), leaseRetryInterval) == nil; {
+		// The proposer of the head has failed. Only a term that claims no incarnation can observe the head, and replace it.
+		if time.Since(startTime) >= fenceAlignmentInterval && errors.Is(g.GetFenceError(), timeline.ErrNotAdopted) {
+			g.End()
+		}
 		current := g.GetTopology()
 		chain := witness.GetChain(current)
 		if isDue := !slices.Equal(chain, aligned) || time.Since(alignmentTime) >= fenceAlignmentInterval; !isDue || !g.holder.Witness.HasHeldIncarnation(current) {

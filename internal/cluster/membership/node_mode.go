@@ -92,7 +92,7 @@ func validateNodeMode(current *topology.Topology, ids []base.NodeID, mode topolo
 		switch node := current.GetNode(id); {
 		case node.Mode == mode:
 		case node.Mode == topology.ModeLost:
-			return system.NewInvalidRequestError("`shard recover` has excluded node %d, which leaves once its replicas are rebuilt", id)
+			return system.NewInvalidRequestError("`shard recover` or `node accept-disk` has excluded node %d, which leaves once its replicas are rebuilt", id)
 		case node.Mode == topology.ModeReplaced && mode != topology.ModeRemoving:
 			return system.NewInvalidRequestError("node %d has lost its data directory and is being replaced", id)
 		case mode == topology.ModeRemoving && len(others) < current.ReplicationFactor:

@@ -152,6 +152,9 @@ func (c *Coordinator) IsServing() bool {
 // Context returns a context that ends with the term.
 func (c *Coordinator) Context() context.Context { return c.ctx }
 
+// End ends the term. The next one starts at once if this node still leads the system group.
+func (c *Coordinator) End() { c.cancel() }
+
 // GetTerm returns a number that is higher than that of every earlier coordinator term.
 func (c *Coordinator) GetTerm() uint64 { return c.term }
 

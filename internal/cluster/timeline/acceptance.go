@@ -126,6 +126,11 @@ func (k *Keeper) surveyPeers(peers *survey) (map[base.NodeID][]rollback.EntryID,
 	if !isFinal {
 		return nil, fmt.Errorf("nodes %v do not answer", silentNodes)
 	}
+	for id, response := range peers.responses {
+		if response.IsIncomplete {
+			return nil, fmt.Errorf("node %d has not opened its log, or does not list all of the nodes %v as lost", id, request.LostNodes)
+		}
+	}
 	ctx, cancel := context.WithTimeout(k.Context, system.CallTimeout)
 	defer cancel()
 	delta, err := system.CallCoordinator(ctx, k.Node, exclusionMethod, silentNodes)

@@ -17,10 +17,10 @@ import (
 // stateName is the file of storedState.
 const stateName = "timeline"
 
-var (
-	errNotAdopted  = errors.New("the cluster is starting a new timeline, which this node has not entered yet")
-	errNotBranched = errors.New("this node's disk was accepted, and no coordinator has confirmed or replaced its timeline yet")
-)
+// ErrNotAdopted means that the head is a timeline that this node has prepared.
+var ErrNotAdopted = errors.New("the cluster is starting a new timeline, which this node has not entered yet")
+
+var errNotBranched = errors.New("this node's disk was accepted, and no coordinator has confirmed or replaced its timeline yet")
 
 // proposal is a timeline that may follow Parent.
 type proposal struct {
@@ -137,7 +137,7 @@ func (k *Keeper) CheckChain(readTopology *topology.Topology, read witness.Chain)
 	case readHead.Register != chain.GetHead().Register || readHead.Repository != current.RepositoryURL:
 		return errors.New("the cluster has left the register of timelines during its read")
 	case !k.IsSupersededBy(current, read):
-		return errNotAdopted
+		return ErrNotAdopted
 	case k.needsBranch(current):
 		return errNotBranched
 	}

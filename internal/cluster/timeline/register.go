@@ -21,9 +21,7 @@ func (t *Term) AlignRegister(ctx context.Context) error {
 	if err != nil && !errors.Is(err, base.ErrCorrupt) {
 		return err
 	}
-	if err := k.CheckChain(current, read); errors.Is(err, errNotAdopted) {
-		return t.branch(ctx, false)
-	} else if err != nil {
+	if err := k.CheckChain(current, read); err != nil {
 		return err
 	}
 	if head, own := read.GetHead(), chain.GetHead(); head.ID != own.ID && head.Repository == own.Repository && head.Scope != own.Scope {

@@ -3,7 +3,6 @@ package timeline
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -44,6 +43,8 @@ type surveyResponse struct {
 	IsStarting bool
 	// Acceptance is zero unless the callee needs a branch.
 	Acceptance acceptance
+	// IsIncomplete is set if the callee runs, but cannot fulfil the request yet. That is no reason for its exclusion.
+	IsIncomplete bool
 	// AwaitsCoordinator is set if the shards of an accepted disk resume without an operator once a coordinator runs.
 	AwaitsCoordinator bool
 	// HasCoordinator is set if the callee is a voter of the system group that knows its leader.
@@ -79,15 +80,13 @@ func (k *Keeper) handleSurvey(_ context.Context, request surveyRequest) (respons
 	if k.StaysOut.Load() {
 		return response, nil
 	}
+	lacksExclusion := slices.ContainsFunc(request.LostNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) })
+	if response.IsIncomplete = lacksExclusion || len(request.Groups) > 0 && k.Engine.Load() == nil; response.IsIncomplete {
+		return response, nil
+	}
 	if len(request.LostNodes) > 0 {
-		if slices.ContainsFunc(request.LostNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) }) {
-			return response, fmt.Errorf("topology version %d does not list all of the nodes %v as lost", current.Version, request.LostNodes)
-		}
 		k.Transport.RecheckPeers()
 		err = k.SaveVersion(current)
-	}
-	if len(request.Groups) > 0 && k.Engine.Load() == nil {
-		return response, errors.New("the node has not opened its log yet")
 	}
 	response.LastEntries = k.listLastEntries(current, request.Groups)
 	return response, err

@@ -112,7 +112,7 @@ func (t *Term) isHeadUnadopted(ctx context.Context) bool {
 	if len(t.keeper.listPrepared(current)) == 0 {
 		return false
 	}
-	read, _ := t.keeper.Witness.GetStore(current).ReadChain(ctx) // After an error, AlignRegister repeats it.
+	read, _ := t.keeper.Witness.GetStore(current).ReadChain(ctx) // After an error, a later read ends the term.
 	return t.keeper.isPrepared(current, read.GetHead().ID)
 }
 

@@ -254,6 +254,25 @@ func TestTimelineIsUnchangedByAnAcceptanceBesideAnIntactCoordinator(t *testing.T
 	})
 }
 
+func TestTimelineSupersedesRunningNodesThatJoinedAfterTheCopies(t *testing.T) {
+	runScript(t, scriptOptions{}, func(s *script) {
+		rollBack := s.copyDisks(s.nodes...)
+		later := []*machine{s.site.addMachine(device.NewDisk()), s.site.addMachine(device.NewDisk())}
+		startServers(later...)
+		s.require(s.site.repair())
+		time.Sleep(recordDelay)
+		rollBack()
+		for _, m := range s.nodes {
+			m.editConfig(func(config *node.Config) { config.JoinAddresses = listAddresses(s.nodes, peerPort) })
+			m.start()
+		}
+		time.Sleep(recordDelay) // The later nodes connect to the waiting ones.
+		s.accept(s.nodes...)
+		s.expectValue("first", s.nodes...)
+		s.expectSupersession(later...)
+	})
+}
+
 func TestTimelineSupersedesAClusterThatHasMovedItsRepository(t *testing.T) {
 	runScript(t, scriptOptions{}, func(s *script) {
 		rollBack := s.copyDisks(s.nodes...)

@@ -5,7 +5,8 @@
  * 1. On ACQUIRE, or before Raft sees a tagged batch, a node closes its gate and pins the shard if it leads it and
  *    has applied an entry of its term. Then it tags its own batches, and confirms.
  * 2. The gate opens on CUT, which the coordinator sends at the instant T. Any other opening discards the pin.
- *    A node that first hears of the attempt after the hold window pins on a "cut" tag, and aborts on any other.
+ *    A node that first hears of the attempt after the hold window (-DWINDOW) does the same, with a shorter timer.
+ *    A node that serves no shard only tags and confirms.
  * 3. The leader then confirms its term with a quorum. Its pin counts if it has confirmed before T. Otherwise a quorum
  *    of the voters of PREPARE must have, and the leader must have heard no later incarnation of them before its pin.
  *    A restart raises the log sequence in a node's batches above that in its confirmation, and the leader keeps the highest.
@@ -181,28 +182,29 @@ inline begin_hold(holder) {
   printf("node %d holds: last index %d, applied index %d\n", holder, last_index[holder], applied_index[holder])
 }
 
-/* Only a node that hears of the attempt after the window reads the state in a tag. */
+/* Without -DWINDOW, no tag says "cut", and the step that receives CUT covers those. */
 #if defined(BUG_NO_TAG)
 #define TAG(node) 0
 #else
 #define TAG(node) (hold[node] == UNHELD -> 0 : (has_cut_tag[node] -> CUT : HOLDING))
 #endif
 #ifdef BUG_LATE_NODE_CUTS_ON_ANY_TAG
-#define IS_CUT_TAG(tag) ((tag) != 0)
+#define IS_CUT_TAG(tag) ((tag) == CUT || has_window_ended)
 #else
 #define IS_CUT_TAG(tag) ((tag) == CUT)
+#endif
+#ifdef BUG_LATE_NODE_IGNORES_TAG
+#define STARTS_HOLD(tag) ((tag) == CUT || (tag) != 0 && !has_window_ended)
+#else
+#define STARTS_HOLD(tag) ((tag) != 0)
 #endif
 
 inline handle_header(receiver, sender, tag, is_after_restart) {
 #ifndef BUG_PIN_AFTER_BATCH
   if
-  :: tag != 0 && hold[receiver] == UNHELD && !has_window_ended -> begin_hold(receiver)
-  :: IS_CUT_TAG(tag) && hold[receiver] == UNHELD && has_window_ended ->
+  :: STARTS_HOLD(tag) && hold[receiver] == UNHELD ->
        begin_hold(receiver);
-       hold[receiver] = (hold[receiver] == HOLDING -> RELEASED : BROKEN)
-#ifndef BUG_LATE_NODE_IGNORES_TAG
-  :: tag != 0 && !IS_CUT_TAG(tag) && hold[receiver] == UNHELD && has_window_ended -> hold[receiver] = BROKEN
-#endif
+       hold[receiver] = (hold[receiver] == HOLDING && IS_CUT_TAG(tag) -> RELEASED : hold[receiver])
   :: else
   fi;
 #endif
@@ -337,7 +339,7 @@ proctype run_node(byte node) provided (phase != DONE) {
 #ifdef BUG_LATE_PREPARE
   :: d_step { hold[node] == UNHELD && heard_restarts[node] != 0 -> heard_restarts[node] = 0 }
 #endif
-  :: d_step { phase != IDLE && hold[node] == UNHELD && !has_window_ended && IS_HOLD_EXPLORED(node) -> begin_hold(node) }
+  :: d_step { phase != IDLE && hold[node] == UNHELD && IS_HOLD_EXPLORED(node) -> begin_hold(node) }
 #ifdef WINDOW
   :: d_step { phase != IDLE && !has_window_ended -> has_window_ended = true }
   :: d_step { phase == CUT && hold[node] != UNHELD && !has_cut_tag[node] -> has_cut_tag[node] = true }

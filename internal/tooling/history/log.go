@@ -47,6 +47,11 @@ func (o *Operation) isRefused() bool {
 	return o.Outcome == OutcomeRejected || o.Outcome == OutcomeFailed && !o.IsAmbiguous
 }
 
+// hasEndedBefore reports whether no send of the operation can take effect at or after instant.
+func (o *Operation) hasEndedBefore(instant time.Duration) bool {
+	return !o.IsAmbiguous && o.Outcome != OutcomePending && o.EndTime < instant
+}
+
 // Sequence is the index of an operation in its Log.
 type Sequence uint32
 

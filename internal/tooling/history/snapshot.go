@@ -35,11 +35,8 @@ func CheckSnapshot(log *Log, snapshot Snapshot) (Interval, CheckResult) {
 		if !write.IsWrite || write.Outcome != OutcomeSucceeded || oldestMissing != nil && write.EndTime >= oldestMissing.EndTime {
 			continue
 		}
-		if int(write.Key) < len(present) && present[write.Key] != 0 {
-			stored := log.Get(present[write.Key] - 1)
-			if stored.IsAmbiguous || stored.Outcome == OutcomePending || stored.EndTime >= write.SendTime {
-				continue
-			}
+		if int(write.Key) < len(present) && present[write.Key] != 0 && !log.Get(present[write.Key]-1).hasEndedBefore(write.SendTime) {
+			continue
 		}
 		if snapshot.IsExpiring == nil || !snapshot.IsExpiring(sequence) {
 			oldestMissing = write

@@ -149,6 +149,12 @@ func (r *round) readRegister(client commandSender, register uint32, lastValues [
 	}
 	operation.EndTime, operation.Observed, lastValues[register] = r.getTime(), value, value
 	r.recordRegister(operation)
+	read := history.Read{Command: "GET", Key: register, SendTime: operation.SendTime, EndTime: operation.EndTime}
+	_, err = fmt.Sscanf(value, "%d:%d", new(int), &read.Write) // checkRegisters reports a malformed value.
+	read.IsFound = err == nil
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reads = append(r.reads, read)
 	return value
 }
 

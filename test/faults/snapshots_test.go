@@ -257,7 +257,10 @@ func (r *round) checkState(state map[string]string, record snapshotRecord) {
 	for key, value := range remaining {
 		r.ledger.Observe(&observation, key, value)
 	}
-	_, instantCheckResult := history.CheckSnapshot(r.log, history.Snapshot{RequestTime: record.requestTime, ResponseTime: record.responseTime, Writes: observation.Writes})
+	snapshot := history.Snapshot{RequestTime: record.requestTime, ResponseTime: record.responseTime, Writes: observation.Writes}
+	interval, instantCheckResult := history.CheckSnapshot(r.log, snapshot)
+	_, readCheckResult := history.CheckReads(r.log, snapshot, interval, r.reads)
+	instantCheckResult.Merge(readCheckResult)
 	_, ledgerCheckResult := r.ledger.Audit(observation, func(sequence history.Sequence) bool {
 		return int(sequence) < r.log.Len() && r.log.Get(sequence).Class == workload.ClassTransfer
 	})

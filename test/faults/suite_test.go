@@ -73,6 +73,7 @@ type round struct {
 
 	mutex      sync.Mutex
 	registers  []history.RegisterOperation
+	reads      []history.Read
 	snapshots  []snapshotRecord
 	errorCount map[string]int
 }

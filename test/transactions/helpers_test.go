@@ -129,13 +129,19 @@ func (c testCluster) findKeyWithoutReplica(excluded *devcluster.Node) string {
 // dumpSnapshot takes a snapshot and returns its id and contents.
 func (c testCluster) dumpSnapshot() (id string, values map[string]string) {
 	c.t.Helper()
-	id, values = c.MustCreateSnapshot().ID, map[string]string{}
+	id = c.MustCreateSnapshot().ID
+	return id, c.readSnapshot(id)
+}
+
+func (c testCluster) readSnapshot(id string) map[string]string {
+	c.t.Helper()
+	values := map[string]string{}
 	for line := range bytes.Lines(c.MustRun("snapshot", "dump", id, "--repository", c.Repository)) {
 		var entry struct{ Key, Value string }
 		c.Must(json.Unmarshal(line, &entry))
 		values[entry.Key] = entry.Value
 	}
-	return id, values
+	return values
 }
 
 func (c testCluster) waitForTrigger(node *devcluster.Node, point string) {

@@ -5,7 +5,7 @@ func init() {
 	readTests := []string{"./internal/shard/kv", "-run", "LateHold|KeepsItsView"}
 	probeTests := []string{"./internal/shard/txn", "-run", "LateLeader"}
 	mutants = append(mutants,
-		mutant{"second view of a plain read", kv + "stale_views.go", "request.epoch.holdCount == s.host.GetHoldCount()", "true", readTests},
+		mutant{"second view of a plain read", kv + "stale_views.go", "request.read.epoch.holdCount == s.host.GetHoldCount()", "true", readTests},
 		mutant{"order of a second view in its connection", kv + "stale_views.go", "request.Successors != nil", "false", readTests},
 		mutant{"second view of a listing", kv + "key_scan.go", "holdCount == s.host.GetHoldCount()", "holdCount <= s.host.GetHoldCount()", readTests},
 		mutant{"second view of a read-only transaction", txn + "read_server.go", "finishCheck(isStale, err)", "finishCheck(isStale && false, err)", probeTests},

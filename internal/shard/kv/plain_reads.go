@@ -88,7 +88,7 @@ func (v *viewSource) getTimeMillis() int64 { return v.nowMillis }
 // requests of the connection. It returns false, and starts nothing, if the values exceed a budget
 // below MaxReplyBytes.
 func (s *Service) startRead(request *Request, batch *submission, budget replyBudget) (isStarted bool) {
-	s.beginRead(request)
+	batch.allocator.beginRead(s, request)
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
@@ -113,10 +113,7 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 		request.Replies = request.Replies[:0]
 		return false
 	}
-	request.proposal.Command = request.proposal.Command[:0]
-	for index := range request.Operations {
-		request.proposal.Command = appendOperation(request.proposal.Command, &request.Operations[index])
-	}
+	batch.allocator.copyOperations(request)
 	request.confirmation = multiraft.Confirmation{Group: request.Group, Term: term, Done: (*confirmedRequest)(request)}
 	batch.confirmations = append(batch.confirmations, &request.confirmation)
 	return true
@@ -125,7 +122,7 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 // readOperationsAgain returns the replies that the operations of a plain read have in a new view of local.
 func (r *Request) readOperationsAgain(local *shard, maxBytes int) ([]Reply, error) {
 	var repeated Request
-	for decoder := base.NewDecoder(r.proposal.Command); decoder.Len() > 0; {
+	for decoder := base.NewDecoder(r.read.operations); decoder.Len() > 0; {
 		repeated.Operations = append(repeated.Operations, readOperation(&decoder))
 	}
 	err := takeValues(local, r.confirmation.Term, &repeated, new(submission), replyBudget(maxBytes), false)

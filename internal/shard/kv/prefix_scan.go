@@ -52,7 +52,7 @@ type prefixResult struct {
 func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan PrefixScan) (count, readBytes int) {
 	maxReadBytes = min(maxReadBytes, MaxReplyBytes)
 	var result prefixResult
-	s.beginRead(request)
+	request.read.epoch = s.joinEpoch(1)
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
@@ -77,7 +77,7 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 		reply = replyTooLarge
 	}
 	scan.Prefix, scan.After, scan.Before = bytes.Clone(scan.Prefix), bytes.Clone(scan.After), bytes.Clone(scan.Before)
-	request.readAgain = func(local *shard, maxBytes int) ([]Reply, error) {
+	request.read.readAgain = func(local *shard, maxBytes int) ([]Reply, error) {
 		// The overhead of each reply counts towards the limit of a scan.
 		maxBytes = min(maxBytes+repeatedReadGrowthFactor*replyOverheadBytes*len(reply.Elements), MaxReplyBytes)
 		repeated, err := s.scanPrefix(local, scan, maxBytes, false)

@@ -43,17 +43,13 @@ type Request struct {
 	// ErrUnfinishedWatch, ErrRepeatedExec, pace.ErrOverloaded or an I/O error.
 	Err error
 
-	service    *Service
-	submitTime time.Time
-	cutoff     watchCutoff // set by BeginExec
-	replyCount int         // without the replies of padForTrial
-	// proposal.Command has the encoded operations of a plain read, too.
+	service      *Service
+	submitTime   time.Time
+	cutoff       watchCutoff // set by BeginExec
+	replyCount   int         // without the replies of padForTrial
 	proposal     multiraft.Proposal
 	confirmation multiraft.Confirmation
-	// epoch is set from the first view of a read until it has finished.
-	epoch *viewEpoch
-	// readAgain, unless nil, replaces readOperationsAgain for a read without operations.
-	readAgain func(local *shard, maxBytes int) ([]Reply, error)
+	read         pendingRead
 	// hasMetInheritedWatch is set by BeginExec if the EXEC may have lost a watch of a former leader.
 	hasMetInheritedWatch bool
 }
@@ -64,6 +60,7 @@ type submission struct {
 	confirmations []*multiraft.Confirmation
 	source        viewSource
 	read          plainRead
+	allocator     readAllocator
 	prefetch      storage.Prefetch
 	// expiryErr keeps the later reads of due keys from repeating a proposal that has failed.
 	expiryErr error
@@ -111,6 +108,7 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 }
 
 func (s *Service) flushSubmission(batch *submission) {
+	batch.allocator.releaseSpareCount()
 	if len(batch.proposals) > 0 {
 		s.host.Propose(batch.proposals...)
 	}
@@ -200,7 +198,9 @@ func (p *proposedRequest) Complete() {
 	request := (*Request)(p)
 	result, err := takeResult(&request.proposal)
 	request.proposal.Reply = nil
-	request.releaseLargeCommand()
+	if cap(request.proposal.Command) > maxRetainedCommandBytes {
+		request.proposal.Command = nil
+	}
 	switch {
 	case err != nil:
 		request.finish(err)
@@ -213,13 +213,7 @@ func (p *proposedRequest) Complete() {
 	}
 }
 
-func (c *confirmedRequest) Complete() { c.service.finishRead((*Request)(c)) }
-
-func (r *Request) releaseLargeCommand() {
-	if cap(r.proposal.Command) > maxRetainedCommandBytes {
-		r.proposal.Command = nil
-	}
-}
+func (c *confirmedRequest) Complete() { c.read.epoch.service.finishRead((*Request)(c)) }
 
 func (r *Request) finishWithResult(result Result) {
 	err := ConvertStatus(result.Status)

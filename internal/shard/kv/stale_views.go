@@ -22,6 +22,7 @@ import (
 const (
 	// A repeated read has no reservation of memory, so its values may grow only by this factor and size.
 	repeatedReadGrowthFactor, repeatedReadGrowthBytes = 2, 16 << 10
+	readsPerReservation, operationChunkBytes          = 1 << 10, 4 << 10
 	staleReadPollInterval                             = 200 * time.Microsecond
 )
 
@@ -42,6 +43,7 @@ type SuccessorFinder interface {
 
 // viewEpoch counts the unfinished reads that began at one result of Host.GetHoldCount.
 type viewEpoch struct {
+	service   *Service
 	holdCount uint64
 	readCount atomic.Int64
 }
@@ -56,39 +58,86 @@ type viewEpochs struct {
 	keptHoldCount uint64
 }
 
-// beginRead must precede the first view of request. Request.finish or endRead must follow.
-func (s *Service) beginRead(request *Request) {
+// pendingRead is what a read keeps from its first view until it has finished.
+type pendingRead struct {
+	// epoch is the result of a joinEpoch before that view. Request.finish or endRead must follow.
+	epoch *viewEpoch
+	// operations is a copy of Request.Operations, encoded. readAgain replaces it for a read without operations.
+	operations []byte
+	readAgain  func(local *shard, maxBytes int) ([]Reply, error)
+}
+
+// readAllocator serves the reads of one submission, so that each needs no atomic write and no allocation.
+type readAllocator struct {
+	epoch *viewEpoch
+	// spareCount is the part of epoch.readCount that belongs to no read.
+	spareCount int64
+	// chunk ends with the last copy of operations. It is never overwritten.
+	chunk []byte
+}
+
+// beginRead sets the epoch of request.
+func (a *readAllocator) beginRead(s *Service, request *Request) {
+	if a.spareCount == 0 || a.epoch.holdCount != s.host.GetHoldCount() {
+		a.releaseSpareCount()
+		a.epoch, a.spareCount = s.joinEpoch(readsPerReservation), readsPerReservation
+	}
+	a.spareCount--
+	request.read.epoch = a.epoch
+}
+
+func (a *readAllocator) releaseSpareCount() {
+	if a.spareCount > 0 {
+		a.epoch.readCount.Add(-a.spareCount)
+	}
+	a.epoch, a.spareCount = nil, 0
+}
+
+func (a *readAllocator) copyOperations(request *Request) {
+	if cap(a.chunk)-len(a.chunk) < operationChunkBytes/16 {
+		a.chunk = make([]byte, 0, operationChunkBytes)
+	}
+	encoded := a.chunk[len(a.chunk):]
+	for index := range request.Operations {
+		encoded = appendOperation(encoded, &request.Operations[index])
+	}
+	if request.read.operations = encoded; len(encoded) <= cap(a.chunk)-len(a.chunk) {
+		a.chunk = a.chunk[:len(a.chunk)+len(encoded)]
+	}
+}
+
+// joinEpoch adds readCount to the current epoch, and returns it.
+func (s *Service) joinEpoch(readCount int64) *viewEpoch {
 	for holdCount := s.host.GetHoldCount(); ; {
 		epoch := s.epochs.latest.Load()
 		if epoch == nil || epoch.holdCount < holdCount {
-			epoch = s.epochs.startEpoch(holdCount)
+			epoch = s.startEpoch(holdCount)
 		}
-		epoch.readCount.Add(1)
+		epoch.readCount.Add(readCount)
 		// After a later hold, startEpoch may have dropped the epoch.
 		if holdCount = s.host.GetHoldCount(); holdCount == epoch.holdCount {
-			request.service, request.epoch = s, epoch
-			return
+			return epoch
 		}
-		epoch.readCount.Add(-1)
+		epoch.readCount.Add(-readCount)
 	}
 }
 
 func (r *Request) endRead() {
-	if r.epoch != nil {
-		r.epoch.readCount.Add(-1)
-		r.epoch, r.readAgain = nil, nil
-		r.releaseLargeCommand()
+	if r.read.epoch != nil {
+		r.read.epoch.readCount.Add(-1)
+		r.read = pendingRead{}
 	}
 }
 
 // startEpoch returns the latest epoch, whose holdCount is at least the argument.
-func (e *viewEpochs) startEpoch(holdCount uint64) *viewEpoch {
+func (s *Service) startEpoch(holdCount uint64) *viewEpoch {
+	e := &s.epochs
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if latest := e.latest.Load(); latest != nil && latest.holdCount >= holdCount {
 		return latest
 	}
-	started := &viewEpoch{holdCount: holdCount}
+	started := &viewEpoch{service: s, holdCount: holdCount}
 	e.all = append(slices.DeleteFunc(e.all, func(earlier *viewEpoch) bool { return earlier.readCount.Load() == 0 }), started)
 	e.latest.Store(started)
 	return started
@@ -116,7 +165,7 @@ func (s *Service) WaitForReads(ctx context.Context, holdNumber uint64) (agreesWi
 
 // finishRead follows the quorum check of request. It does not block.
 func (s *Service) finishRead(request *Request) {
-	if request.confirmation.Err != nil || request.epoch.holdCount == s.host.GetHoldCount() {
+	if request.confirmation.Err != nil || request.read.epoch.holdCount == s.host.GetHoldCount() {
 		request.finish(request.confirmation.Err)
 		return
 	}
@@ -141,7 +190,7 @@ func (s *Service) tryRepeatRead(request *Request) (isRepeated bool) {
 	if err != nil || term != request.confirmation.Term {
 		return false
 	}
-	formerReplies, readAgain := EncodeReplies(request.Replies), request.readAgain
+	formerReplies, readAgain := EncodeReplies(request.Replies), request.read.readAgain
 	if readAgain == nil {
 		readAgain = request.readOperationsAgain
 	}

@@ -28,14 +28,14 @@ func FormatTransactionStatus(outcome record.Outcome) Reply {
 // SubmitTransactionStatus starts request, which reads the status of id instead of executing its operations.
 // It does not block, and logs nothing. id must stay valid until the request is done.
 func (s *Service) SubmitTransactionStatus(request *Request, id []byte) {
-	s.beginRead(request)
+	request.read.epoch = s.joinEpoch(1)
 	local, term, err := s.getServingShard(request.Group)
 	if err != nil {
 		request.finish(err)
 		return
 	}
 	local.readCount.Add(1)
-	request.readAgain = func(local *shard, _ int) (replies []Reply, err error) {
+	request.read.readAgain = func(local *shard, _ int) (replies []Reply, err error) {
 		done := make(chan struct{})
 		s.readOutcome(local, id, func(outcome record.Outcome, readErr error) {
 			replies, err = []Reply{FormatTransactionStatus(outcome)}, readErr

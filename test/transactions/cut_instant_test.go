@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -46,6 +47,8 @@ type cutHistory struct {
 // keyWriter sets its keys, one write at a time. It sends a TXN if it has two keys.
 type keyWriter struct {
 	keys []uint32
+	// readsFirst pipelines a GET before each plain write.
+	readsFirst bool
 	// pending is the last write of keys[0] that was sent, and the one before it.
 	pending atomic.Pointer[[2]history.Sequence]
 }
@@ -55,8 +58,7 @@ func TestReadsAgreeWithCutsBesideAStallingLeader(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 3, ShardCount: 6})
 	coordinator := c.FindCoordinator()
 	stalling := c.FindLeader(c.findKey("stalling", coordinator))
-	// This separates a node's report in PREPARE from ACQUIRE, so that a stall can start between them.
-	c.SetFaultPoints(coordinator, fault.Point{Name: snapshot.PointCoordinatorPrepare, Action: fault.ActionSleep, Duration: 15 * time.Millisecond})
+	third := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return node != coordinator && node != stalling })]
 	h := newCutHistory(c, stalling)
 
 	var routines sync.WaitGroup
@@ -70,11 +72,10 @@ func TestReadsAgreeWithCutsBesideAStallingLeader(t *testing.T) {
 		routines.Go(func() { h.writeKeys(ctx, writer) })
 	}
 	routines.Go(func() { h.sendReads(ctx) })
-	routines.Go(func() { repeatStalls(ctx, stalling) })
 	snapshots, attemptCount := map[string]history.Snapshot{}, 0
 	for range *stalledSnapshotCount {
 		requestTime := h.getTime()
-		created := c.MustCreateSnapshot()
+		created := c.createSnapshotDuringStall(stalling, third)
 		snapshots[created.ID], attemptCount = history.Snapshot{RequestTime: requestTime, ResponseTime: h.getTime()}, attemptCount+len(created.Attempts)
 	}
 	stopRoutines()
@@ -89,13 +90,22 @@ func TestReadsAgreeWithCutsBesideAStallingLeader(t *testing.T) {
 	}
 }
 
-func repeatStalls(ctx context.Context, node *devcluster.Node) {
-	for ctx.Err() == nil {
-		node.Pause()
-		time.Sleep(50*time.Millisecond + rand.N(50*time.Millisecond))
-		node.Resume()
-		time.Sleep(5*time.Millisecond + rand.N(25*time.Millisecond))
-	}
+// createSnapshotDuringStall pauses stalling for 50 to 100 ms, from between its report in PREPARE and ACQUIRE.
+// ACQUIRE waits for that start, because the report of the leader third is delayed.
+func (c testCluster) createSnapshotDuringStall(stalling, third *devcluster.Node) (created devcluster.Snapshot) {
+	c.SetFaultPoints(third, fault.Point{Name: snapshot.PointMemberPrepare, Action: fault.ActionSleep, TriggerLimit: 1})
+	ctx, done := clustertest.NewContext(c.t), make(chan error, 1)
+	go func() {
+		var err error
+		created, err = c.CreateSnapshot(ctx)
+		done <- err
+	}()
+	c.waitForTrigger(third, snapshot.PointMemberPrepare)
+	stalling.Pause()
+	time.AfterFunc(50*time.Millisecond+rand.N(50*time.Millisecond), stalling.Resume)
+	c.SetFaultPoints(third)
+	c.Must(<-done)
+	return created
 }
 
 func newCutHistory(c testCluster, stalling *devcluster.Node) *cutHistory {
@@ -114,6 +124,7 @@ func newCutHistory(c testCluster, stalling *devcluster.Node) *cutHistory {
 			h.writers = append(h.writers, &keyWriter{keys: keys})
 		}
 	}
+	h.writers[0].readsFirst = true
 	return h
 }
 
@@ -141,7 +152,7 @@ func (h *cutHistory) writeKeys(ctx context.Context, writer *keyWriter) {
 			if reply := h.send(fmt.Sprintf("TXN %s %s", h.formatID(writer, sequences[0]), strings.Join(commands, " "))); reply != "OK" {
 				h.t.Errorf("TXN %q = %q, expected OK", commands, reply)
 			}
-		} else if client.Do(context.Background(), splitCommand(commands[0])...).Err() != nil {
+		} else if h.setKey(client, writer, sequences[0]) != nil {
 			write.Outcome, write.IsAmbiguous = history.OutcomeFailed, true
 		}
 		write.EndTime, previous = h.getTime(), sequences[0]
@@ -150,6 +161,23 @@ func (h *cutHistory) writeKeys(ctx context.Context, writer *keyWriter) {
 			*h.log.Get(sequence) = write
 		}
 	}
+}
+
+func (h *cutHistory) setKey(client *redis.ClusterClient, writer *keyWriter, sequence history.Sequence) error {
+	ctx, key, sendTime := context.Background(), h.keys[writer.keys[0]], h.getTime()
+	if !writer.readsFirst {
+		return client.Set(ctx, key, uint32(sequence), 0).Err()
+	}
+	pipeline := client.Pipeline()
+	get, set := pipeline.Get(ctx, key), pipeline.Set(ctx, key, uint32(sequence), 0)
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	if get.Err() == nil {
+		if h.parseSequence(get.Val()) == sequence {
+			h.t.Errorf("GET %s = %d, which the SET behind it has written", key, sequence)
+		}
+		h.recordRead(history.Read{Command: "pipelined GET", SendTime: sendTime, EndTime: h.getTime()}, writer.keys, []any{get.Val()})
+	}
+	return set.Err()
 }
 
 func (h *cutHistory) sendReads(ctx context.Context) {

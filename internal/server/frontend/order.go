@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 const (
@@ -267,13 +268,21 @@ func (c *call) usesSlot(slot base.Slot) bool {
 }
 
 // FindSuccessors implements kv.SuccessorFinder. The later calls stay in the ring until this one has finished.
-func (c *call) FindSuccessors() (hasRead, hasWrite bool) {
+func (c *call) FindSuccessors(operations []kv.Operation) (hasRead, hasWrite bool) {
+	hashes := map[uint64]bool{}
+	for index := range operations {
+		operations[index].VisitKeys(func(key []byte) { hashes[maphash.Bytes(keySeed, key)] = true })
+	}
 	p := c.pipeline
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for sequence := c.sequence + 1; sequence <= p.lastSequence && !hasWrite; sequence++ {
-		if later := p.findInRing(sequence); later.kind != callLocal && later.usesSlot(c.slot) {
-			hasRead, hasWrite = hasRead || !later.isWrite, later.isWrite
+		switch later := p.findInRing(sequence); {
+		case later.kind == callLocal || !later.usesSlot(c.slot):
+		case !later.isWrite: // Most reads have no keyUses.
+			hasRead = true
+		default:
+			hasWrite = len(hashes) == 0 || slices.ContainsFunc(later.keyUses, func(use keyUse) bool { return hashes[use.hash] })
 		}
 	}
 	return hasRead, hasWrite

@@ -4,31 +4,46 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-func TestSuccessorsOfAReadAreTheLaterCallsInItsSlot(t *testing.T) {
-	const slot, otherSlot = base.Slot(1), base.Slot(2)
+func newOrderedCall(code kv.Code, key string) *call {
+	created := &call{kind: callOperation, slot: base.ComputeSlot([]byte(key)), isWrite: code.IsWrite()}
+	created.request.Operations = []kv.Operation{{Code: code, Key: []byte(key)}}
+	return created
+}
+
+func newOrderedTransaction(id, key string) *call {
+	created := &call{kind: callTransaction, slot: base.ComputeSlot([]byte(id)), isWrite: true}
+	created.transaction.ID, created.transaction.Steps = []byte(id), []kv.Operation{{Code: kv.CodeSet, Key: []byte(key)}}
+	return created
+}
+
+func TestSuccessorsOfARead(t *testing.T) {
 	for name, test := range map[string]struct {
-		later             *call
-		hasRead, hasWrite bool
+		later                                 *call
+		hasRead, hasWriteOfKey, hasSlotWriter bool
 	}{
-		"read":                {&call{kind: callOperation, slot: slot}, true, false},
-		"write":               {&call{kind: callOperation, slot: slot, isWrite: true}, false, true},
-		"EXEC":                {&call{kind: callExec, slot: slot, isWrite: true}, false, true},
-		"write of other slot": {&call{kind: callOperation, slot: otherSlot, isWrite: true}, false, false},
-		"refused write":       {&call{kind: callLocal, slot: slot, isWrite: true}, false, false},
-		"key of a TXN":        {&call{kind: callTransaction, slot: otherSlot, isWrite: true, keyUses: []keyUse{{hasSlot: true, slot: slot}}}, false, true},
-		"id of a TXN":         {&call{kind: callTransaction, slot: slot, isWrite: true}, false, true},
+		"read":                 {newOrderedCall(kv.CodeGet, "{t}a"), true, false, false},
+		"write":                {newOrderedCall(kv.CodeSet, "{t}a"), false, true, true},
+		"write of another key": {newOrderedCall(kv.CodeSet, "{t}b"), false, false, true},
+		"read of another slot": {newOrderedCall(kv.CodeGet, "a"), false, false, false},
+		"refused write":        {&call{kind: callLocal, slot: base.ComputeSlot([]byte("t")), isWrite: true}, false, false, false},
+		"key of a TXN":         {newOrderedTransaction("id", "{t}a"), false, true, true},
+		"id of a TXN":          {newOrderedTransaction("{t}a", "a"), false, false, true},
+		"TXN of other slots":   {newOrderedTransaction("id", "a"), false, false, false},
 	} {
-		var p pipeline
-		p.initialize(&connection{server: &Server{}})
-		read := &call{kind: callOperation, slot: slot}
-		p.add(&call{kind: callOperation, slot: slot, isWrite: true})
-		p.add(read)
-		p.add(test.later)
+		c, read := &connection{server: &Server{}}, newOrderedCall(kv.CodeGet, "{t}a")
+		c.pipeline.initialize(c)
+		for _, added := range []*call{read, test.later} {
+			c.order.orderCall(added, &c.pipeline)
+			c.pipeline.add(added)
+		}
 		test.later.isFinished = true
-		if hasRead, hasWrite := read.FindSuccessors(); hasRead != test.hasRead || hasWrite != test.hasWrite {
-			t.Errorf("%s: successors = %t, %t, expected %t, %t", name, hasRead, hasWrite, test.hasRead, test.hasWrite)
+		hasRead, hasWriteOfKey := read.FindSuccessors(read.request.Operations)
+		_, hasSlotWriter := read.FindSuccessors(nil)
+		if hasRead != test.hasRead || hasWriteOfKey != test.hasWriteOfKey || hasSlotWriter != test.hasSlotWriter {
+			t.Errorf("%s: successors = %t, %t, %t, expected %t, %t, %t", name, hasRead, hasWriteOfKey, hasSlotWriter, test.hasRead, test.hasWriteOfKey, test.hasSlotWriter)
 		}
 	}
 }

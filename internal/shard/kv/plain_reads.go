@@ -119,16 +119,6 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 	return true
 }
 
-// readOperationsAgain returns the replies that the operations of a plain read have in a new view of local.
-func (r *Request) readOperationsAgain(local *shard, maxBytes int) ([]Reply, error) {
-	var repeated Request
-	for decoder := base.NewDecoder(r.read.operations); decoder.Len() > 0; {
-		repeated.Operations = append(repeated.Operations, readOperation(&decoder))
-	}
-	err := takeValues(local, r.confirmation.Term, &repeated, new(submission), replyBudget(maxBytes), false)
-	return repeated.Replies, err
-}
-
 func takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {
 	read := &batch.read
 	*read = plainRead{

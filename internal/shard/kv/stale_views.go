@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
@@ -36,9 +37,9 @@ var (
 
 // SuccessorFinder knows the requests that follow one read on its connection.
 type SuccessorFinder interface {
-	// FindSuccessors reports whether any of them may read or write a key of the read. It includes every
-	// request that was submitted before the call.
-	FindSuccessors() (hasRead, hasWrite bool)
+	// FindSuccessors reports whether any of them may read or write a key of operations, or, without
+	// operations, a key or id in the slot of the read. It includes every request that was submitted before the call.
+	FindSuccessors(operations []Operation) (hasRead, hasWrite bool)
 }
 
 // viewEpoch counts the unfinished reads that began at one result of Host.GetHoldCount.
@@ -190,24 +191,30 @@ func (s *Service) tryRepeatRead(request *Request) (isRepeated bool) {
 	if err != nil || term != request.confirmation.Term {
 		return false
 	}
-	formerReplies, readAgain := EncodeReplies(request.Replies), request.read.readAgain
-	if readAgain == nil {
-		readAgain = request.readOperationsAgain
+	formerReplies, repeated := EncodeReplies(request.Replies), Request{}
+	for decoder := base.NewDecoder(request.read.operations); decoder.Len() > 0; {
+		repeated.Operations = append(repeated.Operations, readOperation(&decoder))
 	}
-	replies, err := readAgain(local, min(repeatedReadGrowthFactor*len(formerReplies)+repeatedReadGrowthBytes, MaxReplyBytes))
-	if err != nil || hasErrorReply(replies) {
+	maxBytes := min(repeatedReadGrowthFactor*len(formerReplies)+repeatedReadGrowthBytes, MaxReplyBytes)
+	if request.read.readAgain != nil {
+		repeated.Replies, err = request.read.readAgain(local, maxBytes)
+	} else {
+		err = takeValues(local, term, &repeated, new(submission), replyBudget(maxBytes), false)
+	}
+	if err != nil || hasErrorReply(repeated.Replies) {
 		return false
 	}
 	// The gate can be open again, so the view can have a later write of the connection, or be newer than that of a later read.
 	if request.Successors != nil {
-		if hasRead, hasWrite := request.Successors.FindSuccessors(); hasWrite || hasRead && !bytes.Equal(EncodeReplies(replies), formerReplies) {
+		hasRead, hasWrite := request.Successors.FindSuccessors(repeated.Operations)
+		if hasWrite || hasRead && !bytes.Equal(EncodeReplies(repeated.Replies), formerReplies) {
 			return false
 		}
 	}
 	if s.confirmTerms([]*multiraft.Confirmation{{Group: request.Group, Term: term}}) != nil {
 		return false
 	}
-	request.Replies = append(request.Replies[:0], replies...)
+	request.Replies = append(request.Replies[:0], repeated.Replies...)
 	return holdCount == s.host.GetHoldCount()
 }
 

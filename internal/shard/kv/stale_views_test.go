@@ -106,7 +106,10 @@ func TestRepeatedReadProbesAnIntentThatItHadOmitted(t *testing.T) {
 
 type testSuccessors struct{ hasRead, hasWrite bool }
 
-func (s testSuccessors) FindSuccessors() (hasRead, hasWrite bool) { return s.hasRead, s.hasWrite }
+func (s testSuccessors) FindSuccessors(operations []Operation) (hasRead, hasWrite bool) {
+	hasKey := string(operations[0].Key) == "{t}a"
+	return hasKey && s.hasRead, hasKey && s.hasWrite
+}
 
 func TestReadKeepsItsViewIfANewOneCouldBreakTheOrderOfItsConnection(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -136,7 +136,9 @@ func (h *cutHistory) formatID(writer *keyWriter, sequence history.Sequence) stri
 
 func (h *cutHistory) writeKeys(ctx context.Context, writer *keyWriter) {
 	// It resends no command, so a plain write is applied at most once.
-	client := h.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects, options.ReadTimeout = -1, clustertest.Timeout })
+	client := h.NewClient(func(options *redis.ClusterOptions) {
+		options.MaxRedirects, options.ReadTimeout = -1, clustertest.Timeout
+	})
 	for previous := history.Sequence(0); ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		var sequences []history.Sequence
 		var commands []string

@@ -10,8 +10,8 @@
  * 3. The leader then confirms its term with a quorum. Its pin counts if it has confirmed before T. Otherwise a quorum
  *    of the voters of PREPARE must have, and the leader must have heard no later incarnation of them before its pin.
  *    A restart raises the log sequence in a node's batches above that in its confirmation, and the leader keeps the highest.
- * 4. A read whose view precedes the pin, and whose quorum check ends after it, takes its view again. It keeps the old
- *    one if the new one could show a later write of its connection, or cannot be taken. No follower stands in then.
+ * 4. A read whose view is older than the mark, and whose quorum check ends after the pin, takes its view again. It keeps the
+ *    old one if the new one could show a later write of its connection, or cannot be taken. No follower stands in then.
  *
  * Other shards can delay T for any time, so the coordinator checks the coverage afterwards. A COMPLETE cut must satisfy:
  *   ACKNOWLEDGED  It has every write that was acknowledged before the request.
@@ -375,7 +375,7 @@ proctype run_node(byte node) provided (phase != DONE) {
   :: d_step { read_step == CONFIRMING && read_node == node && is_leader[node] && IS_QUORUM(read_repliers, VOTERS(node)) ->
        if
 #ifndef BUG_NO_REPEATED_VIEW
-       :: is_view_before_pin && hold[node] != UNHELD -> read_step = REPEATING; read_repliers = 0
+       :: is_view_before_pin && hold[node] != UNHELD && read_writes != pin_writes[node] -> read_step = REPEATING; read_repliers = 0
 #endif
        :: else -> answer_read()
        fi }

@@ -9,7 +9,7 @@
  *
  * A late leader applies entries after T that are within its mark. So each statement that something is absent is
  * checked again if the node has pinned during its quorum check:
- * 1. A read takes its view again. An intent that was granted before the pin then needs a probe.
+ * 1. A read takes its view again, unless it is the mark and has no intent. An intent that was granted before the pin then needs a probe.
  * 2. A participant that has not voted looks for its vote again.
  * 3. A coordinator whose staged record was not applied looks for it again.
  * 4. Followers show that their shard has not voted only if all of them answer. A majority is not enough, because
@@ -180,7 +180,7 @@ confirm_view:
 #if defined(BUG_VIEW_WITHOUT_INTENTS)
     :: HAS_PINNED_SINCE(READ_SHARD, was_pinned_at_view) && has_entry != is_applied[READ_SHARD] -> goto take_view
 #elif !defined(BUG_NO_REPEATED_VIEW)
-    :: HAS_PINNED_SINCE(READ_SHARD, was_pinned_at_view) -> goto take_view
+    :: HAS_PINNED_SINCE(READ_SHARD, was_pinned_at_view) && (has_entry || is_in_mark[READ_SHARD]) -> goto take_view
 #endif
     :: else -> is_answered_old = true; goto done
     fi }

@@ -133,6 +133,7 @@ func (m *member) CloseGate(action barrier.CloseAndPin) (barrier.Hold, error) {
 	}
 	window.MarkBarrier()
 	m.holdNumber, m.dueKeys = hold.GetNumber(), m.config.Store.StartDueKeyListing()
+	m.config.Store.RecordMarks(m.holdNumber)
 	if !isBarrierEnabled {
 		hold.Release()
 	}

@@ -92,6 +92,7 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
+		request.read.viewIndex = local.publishedIndex.Load()
 		err = takeValues(local, term, request, batch, budget, true)
 	}
 	if errors.Is(err, errKeyIsDue) {
@@ -112,6 +113,9 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 		clear(request.Replies)
 		request.Replies = request.Replies[:0]
 		return false
+	}
+	if len(batch.source.view.patches) > 0 {
+		request.read.viewIndex = 0
 	}
 	batch.allocator.copyOperations(request)
 	request.confirmation = multiraft.Confirmation{Group: request.Group, Term: term, Done: (*confirmedRequest)(request)}

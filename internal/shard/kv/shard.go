@@ -29,6 +29,9 @@ type shard struct {
 	watchSweepTime time.Time
 	// publishedClockMillis is the replicated clock as of the last Publish.
 	publishedClockMillis atomic.Int64
+	// publishedIndex is the applied index as of the last Publish.
+	publishedIndex atomic.Uint64
+	mark           atomic.Pointer[holdMark]
 
 	clockMutex sync.Mutex
 	// The replicated clock was at anchorMillis at anchorTime.
@@ -48,6 +51,7 @@ func newShard(service *Service, machine *Machine, stored *storage.Group) *shard 
 // Publish implements multiraft.StateMachine.
 func (s *shard) Publish() {
 	s.Machine.Publish()
+	s.publishedIndex.Store(s.GetAppliedIndex())
 	s.setWatchMemory(s.watches.memoryBytes)
 	if proposed := s.watches.takeProposed(); len(proposed) > 0 {
 		s.releaseWatches(s.watchClaims.addWatches(proposed))

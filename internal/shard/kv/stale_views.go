@@ -63,6 +63,8 @@ type viewEpochs struct {
 type pendingRead struct {
 	// epoch is the result of a joinEpoch before that view. Request.finish or endRead must follow.
 	epoch *viewEpoch
+	// viewIndex is at most the index of the view. It is 0 if the replies depend on more than that index, as with an intent.
+	viewIndex uint64
 	// operations is a copy of Request.Operations, encoded. readAgain replaces it for a read without operations.
 	operations []byte
 	readAgain  func(local *shard, maxBytes int) ([]Reply, error)
@@ -166,14 +168,14 @@ func (s *Service) WaitForReads(ctx context.Context, holdNumber uint64) (agreesWi
 
 // finishRead follows the quorum check of request. It does not block.
 func (s *Service) finishRead(request *Request) {
-	if request.confirmation.Err != nil || request.read.epoch.holdCount == s.host.GetHoldCount() {
+	if request.confirmation.Err != nil || request.read.epoch.holdCount == s.host.GetHoldCount() || s.isViewAtMark(request) {
 		request.finish(request.confirmation.Err)
 		return
 	}
 	go func() {
 		if s.tryRepeatRead(request) {
 			repeatedViewCounter.Inc()
-		} else {
+		} else if !s.isViewAtMark(request) { // RecordMarks may have run since.
 			keptViewCounter.Inc()
 			s.epochs.mutex.Lock()
 			s.epochs.keptHoldCount = s.host.GetHoldCount()
@@ -181,6 +183,29 @@ func (s *Service) finishRead(request *Request) {
 		}
 		request.finish(nil)
 	}()
+}
+
+// holdMark is the applied index of a shard during the hold with holdNumber.
+type holdMark struct{ holdNumber, index uint64 }
+
+// RecordMarks spares a second view to the reads whose shards have applied nothing between their view and the hold with
+// holdNumber. Call it when that hold has begun.
+func (s *Service) RecordMarks(holdNumber uint64) {
+	s.shardsMutex.RLock()
+	defer s.shardsMutex.RUnlock()
+	for _, local := range s.shards {
+		local.mark.Store(&holdMark{holdNumber, local.GetAppliedIndex()})
+	}
+}
+
+// isViewAtMark reports whether the first view of request is the state of its shard in every hold since.
+func (s *Service) isViewAtMark(request *Request) bool {
+	local := s.getShard(request.Group)
+	if local == nil || request.read.viewIndex == 0 {
+		return false
+	}
+	mark := local.mark.Load()
+	return mark != nil && *mark == holdMark{s.host.GetHoldCount(), request.read.viewIndex}
 }
 
 // tryRepeatRead reports whether it has given request the replies of a view that is not stale. Its replies are

@@ -17,7 +17,7 @@ func (h *testHost) holdDuringNextCheck(commands ...[]byte) {
 			h.mustExecute(command)
 		}
 		h.isHolding.Store(true)
-		h.holdCount.Add(1)
+		h.RecordMarks(h.holdCount.Add(1))
 	}))
 }
 
@@ -136,6 +136,32 @@ func TestReadKeepsItsViewIfANewOneCouldBreakTheOrderOfItsConnection(t *testing.T
 			h.holdCount.Add(1)
 			h.expectAgreement(true)
 		})
+	}
+}
+
+func TestViewThatIsTheMarkAgreesWithItDespiteALaterWrite(t *testing.T) {
+	h := newTestHost(t)
+	h.mustExecute(encodeTestSet("{t}a", "old"))
+	h.beforeConfirmation.Store(new(func() {
+		h.RecordMarks(h.holdCount.Add(1))
+		h.mustExecute(encodeTestSet("{t}a", "new"))
+	}))
+	if reply := h.runRead(testSuccessors{hasWrite: true}, h.submitGet); reply != "old" {
+		t.Errorf("reply = %q, expected old", reply)
+	}
+	h.expectAgreement(true)
+}
+
+func TestMarkOfAnEarlierHoldSparesNoViewAfterALateHold(t *testing.T) {
+	h := newTestHost(t)
+	h.mustExecute(encodeTestSet("{t}a", "old"))
+	h.beforeConfirmation.Store(new(func() {
+		h.RecordMarks(h.holdCount.Add(1))
+		h.mustExecute(encodeTestSet("{t}a", "new"))
+		h.holdCount.Add(1)
+	}))
+	if reply := h.runRead(nil, h.submitGet); reply != "new" {
+		t.Errorf("reply = %q, expected new", reply)
 	}
 }
 

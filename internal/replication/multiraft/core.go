@@ -191,7 +191,11 @@ func (c *Core) Flush() {
 
 // GetDeadline returns the monotonic time at which Flush must next be called.
 func (c *Core) GetDeadline() time.Duration {
-	return min(c.nextTickTime, cmp.Or(c.nextWaitTime, c.nextTickTime), cmp.Or(c.hedgeTime, c.nextTickTime), cmp.Or(c.relief.waitDeadline, c.nextTickTime))
+	deadline := c.nextTickTime
+	for _, timer := range [...]time.Duration{c.nextWaitTime, c.hedgeTime, c.nextSendTime, c.relief.waitDeadline} {
+		deadline = min(deadline, cmp.Or(timer, deadline))
+	}
+	return deadline
 }
 
 // TakeCompleted returns the requests that have an outcome. The caller completes each of them.

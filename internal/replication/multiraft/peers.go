@@ -76,6 +76,8 @@ type peer struct {
 	batch []byte
 	// isUrgent is unset while batch has only replies to quorum checks.
 	isUrgent bool
+	// isPrompt is unset while batch has only what a leader of shards sends to a follower, which may wait if that is slow.
+	isPrompt bool
 	// awaitsAcknowledgement is set from the arrival of entries to the next batch to the peer.
 	awaitsAcknowledgement bool
 }
@@ -87,6 +89,8 @@ type peerTable struct {
 	orderedPeers []*peer
 	// batching lists the peers with an open batch.
 	batching []*peer
+	// nextSendTime is when the first batch that waits for a slow peer is due, or 0.
+	nextSendTime time.Duration
 	// seenSequences holds the highest durable log sequence that each node has reported.
 	seenSequences map[base.NodeID]uint64
 	arePeersStale bool
@@ -333,7 +337,7 @@ func (t *peerTable) openBatch(p *peer) []byte {
 		p.batch = append(p.batch, make([]byte, batchHeaderBytes)...)
 		t.batching = append(t.batching, p)
 	}
-	p.isUrgent = true
+	p.isUrgent, p.isPrompt = true, true
 	return p.batch
 }
 
@@ -355,13 +359,16 @@ func (t *peerTable) sendSignal(to base.ReplicaID, item signal) {
 	}
 	p := t.getPeer(to.Node())
 	isUrgent := p.isUrgent || item.kind != itemTermReply
+	isPrompt := p.isPrompt || item.kind != itemTermQuery || item.group == base.SystemGroup
 	t.queueItem(p, appendSignal(t.openBatch(p), item))
-	p.isUrgent = p.isUrgent && isUrgent
+	p.isUrgent, p.isPrompt = p.isUrgent && isUrgent, p.isPrompt && isPrompt
 }
 
 func (t *peerTable) sendRaftMessage(group base.GroupID, message *raftpb.Message) {
 	if p := t.getPeer(base.ReplicaID(message.To).Node()); p.isUp {
+		isPrompt := p.isPrompt || message.Type != raftpb.MsgApp && message.Type != raftpb.MsgHeartbeat || group == base.SystemGroup
 		t.queueItem(p, appendRaftItem(t.openBatch(p), group, message))
+		p.isPrompt = p.isPrompt && isPrompt
 	}
 }
 
@@ -375,7 +382,12 @@ func (t *peerTable) startRound(schedule roundSchedule) {
 }
 
 func (t *peerTable) sendBatches() {
+	t.nextSendTime = 0
 	t.batching = slices.DeleteFunc(t.batching, func(p *peer) bool {
+		if sendTime := p.sentTime + p.delay.getBatchInterval(); len(p.batch) > 0 && !p.isPrompt && t.core.now < sendTime {
+			t.nextSendTime = selectLowest(t.nextSendTime, sendTime)
+			return false
+		}
 		expectsBatch := t.schedule.isExclusive || t.schedule.interval != 0 && p.awaitsAcknowledgement
 		if len(p.batch) > 0 && (p.isUrgent || !expectsBatch) {
 			t.sendBatch(p)
@@ -398,5 +410,5 @@ func (t *peerTable) sendBatch(p *peer) {
 	if cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {
 		p.batch = nil
 	}
-	p.sentFlags, p.sentTime, p.isUrgent, p.awaitsAcknowledgement = header.flags, t.core.now, false, false
+	p.sentFlags, p.sentTime, p.isUrgent, p.isPrompt, p.awaitsAcknowledgement = header.flags, t.core.now, false, false, false
 }

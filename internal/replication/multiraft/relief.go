@@ -39,6 +39,10 @@ const (
 	// maxReliefWait bounds how long SuspendChanges postpones a move.
 	maxReliefWait = 250 * time.Millisecond
 
+	// The leaders send a slow follower one batch in its delay, within these bounds. It then needs far fewer packets,
+	// syncs and wake-ups, which decides whether it keeps up.
+	minSlowBatchInterval, maxSlowBatchInterval = 15 * time.Millisecond, 30 * time.Millisecond
+
 	// A slow node recovers after it has kept up for minRecoveryTime. That time doubles, up to maxRecoveryTime, if it
 	// becomes slow again within relapseTime of its recovery.
 	minRecoveryTime = 5 * time.Second
@@ -127,6 +131,14 @@ func (r *reliefPolicy) getPeerDelay(p *peer) time.Duration {
 	return p.delay.reported.delay
 }
 
+// getBatchInterval returns the least time between two batches to the peer, unless the second is prompt.
+func (d *peerDelay) getBatchInterval() time.Duration {
+	if d.reported.state != reliefSlow {
+		return 0
+	}
+	return min(max(d.reported.delay, minSlowBatchInterval), maxSlowBatchInterval)
+}
+
 // isNodeSlow reports whether the node of id is slow.
 func (r *reliefPolicy) isNodeSlow(id base.ReplicaID) bool {
 	if id.Node() == r.core.Node {
@@ -206,7 +218,7 @@ func (r *reliefPolicy) updateState(elapsed time.Duration) {
 		c.Logger.Info("this node keeps up again, and has kept its leaderships", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
 		r.setState(reliefNone)
 	case r.state == reliefSlow && r.keptUpTime >= r.recoveryTime:
-		r.recoveredTime = c.now
+		r.recoveredTime, r.keptUpTime = c.now, 0
 		c.Logger.Info("this node keeps up again, so its leaderships return", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
 		r.setState(reliefRecovering)
 	case r.state == reliefNone || r.state == reliefSlow:

@@ -155,7 +155,7 @@ func TestSlowNodeHandsOverUntilItHasRecovered(t *testing.T) {
 			c.expectNoElection(3 * propagationWindow)
 			slow.apply(c, 1, 0)
 			c.expectNoElection(minRecoveryTime)
-			c.runLoadUntil(4*time.Second, "the leaderships to return", c.hasLeaderCounts(6, 6, 6))
+			c.runLoadUntil(5*time.Second, "the leaderships to return", c.hasLeaderCounts(6, 6, 6))
 			c.runLoadFor(time.Second)
 			if state := c.nodes[0].relief.state; state != reliefNone {
 				t.Errorf("state = %d, expected reliefNone", state)
@@ -178,6 +178,35 @@ func TestTwoSlowReplicasHandOverToTheThird(t *testing.T) {
 			c.expectNoElection(20 * time.Second)
 		})
 	}
+}
+
+func TestSlowFollowerGetsFewBatchesAndStaysCurrent(t *testing.T) {
+	c := newReliefCluster(t, base.MaxClusterVersion)
+	c.inboundDelays[1] = 50 * time.Millisecond
+	c.runLoadFor(3 * time.Second)
+	var batchCounts [5]int
+	c.isCut = func(from, to base.NodeID) bool {
+		if from == 2 {
+			batchCounts[to]++
+		}
+		return false
+	}
+	c.runLoadFor(time.Second)
+	if batchCounts[1] > 50 || batchCounts[3] < 200 {
+		t.Errorf("node 2 sent %d batches to the slow node and %d to the other, expected at most 50 and at least 200", batchCounts[1], batchCounts[3])
+	}
+	c.killNode(3)
+	c.runLoadFor(time.Second)
+	leader := c.nodes[1]
+	c.runFor(time.Second)
+	proposals := []*Proposal{leader.propose(getReliefGroup(6), 1), nil}
+	c.runFor(time.Millisecond)
+	proposals[1] = leader.propose(getReliefGroup(6), 1)
+	c.runFor(time.Millisecond)
+	if deadline := leader.GetDeadline(); deadline > c.now+maxSlowBatchInterval {
+		t.Errorf("the deadline is in %v while a batch waits, expected at most %v", deadline-c.now, maxSlowBatchInterval)
+	}
+	c.runUntil(60*time.Millisecond+maxSlowBatchInterval, "writes that need the slow follower", func() bool { return proposals[0].Reply != nil && proposals[1].Reply != nil })
 }
 
 func TestOverloadOfAllNodesMovesNothing(t *testing.T) {

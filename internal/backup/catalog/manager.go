@@ -208,6 +208,9 @@ func (m *Manager) addProgress(now Clock, stored []Attempt) []Attempt {
 	return attempts
 }
 
+// IsAttemptRunning reports whether an attempt has started and not ended.
+func (m *Manager) IsAttemptRunning() bool { return m.attempts.step != stepIdle }
+
 // GetHeader returns the durable header. The caller must not modify its slices.
 func (m *Manager) GetHeader() Header { return m.stored.Header }
 

@@ -68,6 +68,8 @@ type checkScope struct {
 	duration, timeout time.Duration
 	// maxNodeCount, unless 0, limits the nodes that read.
 	maxNodeCount int
+	// listingCycle paces the listing of the packs. It is nil if a cut or a command waits for the check.
+	listingCycle *dutyCycle
 	// isAddedOnly selects the pieces that the cut has added to its chains.
 	isAddedOnly bool
 	// isShardSkipped, unless nil, selects chains whose pieces are not read. It gets repository.ParentShard for those of an ancestor.
@@ -162,19 +164,19 @@ func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.R
 		return nil
 	}
 	if !hasLargeTables(manifest) {
-		return c.checkPacksOfPoint(ctx, store, manifest, c.resetChains)
+		return c.checkPacksOfPoint(ctx, store, manifest, checkScope{}, c.resetChains)
 	}
 	c.pointCheckTime.Store(int64(startTime + scrubCheckInterval))
 	go func() {
-		c.logFailure("a recovery point needs a lost object", c.checkPacksOfPoint(c.ctx, store, manifest, nil))
+		c.logFailure("a recovery point needs a lost object", c.checkPacksOfPoint(c.ctx, store, manifest, checkScope{listingCycle: c.newBackgroundDutyCycle()}, nil))
 	}()
 	return nil
 }
 
 // checkPacksOfPoint is the check of checkPointObjects. It sets the time of the next one.
-func (c *coordinator) checkPacksOfPoint(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
+func (c *coordinator) checkPacksOfPoint(ctx context.Context, store *repository.Repository, manifest repository.Manifest, scope checkScope, onDamage func(map[base.ShardID]bool)) error {
 	startTime := c.getMonotonicTime()
-	missing, isComplete, err := findMissingPacksInTime(ctx, cacheSmallTables(store, manifest), manifest, checkScope{}, maxPresenceCheckDuration)
+	missing, isComplete, err := findMissingPacksInTime(ctx, cacheSmallTables(store, manifest), manifest, scope, maxPresenceCheckDuration)
 	listingInterval := pointListingInterval
 	if driver.IsS3(c.getHeader().Repository) {
 		listingInterval = billedListingInterval
@@ -236,7 +238,7 @@ func findMissingPacks(ctx context.Context, store *repository.Repository, manifes
 		for _, piece := range shard.Pieces {
 			shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
 		}
-		return ctx.Err()
+		return scope.listingCycle.pauseIfDue(ctx)
 	})
 	if err != nil {
 		return damage, err

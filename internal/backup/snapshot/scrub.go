@@ -71,7 +71,7 @@ func (c *coordinator) scrubMissingPacks(stored *catalog.Catalog) error {
 	if err != nil || head.Manifest == nil {
 		return err
 	}
-	missing, err := findMissingPacks(ctx, store, *head.Manifest, checkScope{})
+	missing, err := findMissingPacks(ctx, store, *head.Manifest, checkScope{listingCycle: c.newBackgroundDutyCycle()})
 	if repository.IsDamage(err) {
 		missing.paths, err = repository.ListNamedObjects(err.Error(), stored.Series), nil
 	}

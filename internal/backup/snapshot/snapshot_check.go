@@ -180,7 +180,7 @@ func (c *coordinator) checkPublishedSnapshot(ctx context.Context, store *reposit
 	result := checkResult{err: err}
 	if err == nil {
 		scope := fullCheckScope
-		scope.maxNodeCount = pendingCheckNodeCount
+		scope.maxNodeCount, scope.listingCycle = pendingCheckNodeCount, c.newBackgroundDutyCycle()
 		result = c.inspectCut(ctx, store, manifest, scope)
 	}
 	if !result.hasDamage() && result.err != nil {

@@ -28,8 +28,9 @@ a read of the next number. It now reads the expected next number beside the list
 A snapshot's six round trips after the decision remain: the head, the statement, the head again, the manifest, the history record, and a last look at the sequence. Each is ordered after the previous one by the
 format or by a bug's fix. Skipping the first when it directly follows the stage would save 30 ms, and was rejected because an outdated copy could then get a statement with a gap before it.
 
-**I expected the coordinator's CPU to matter, and it does not.** A throwaway benchmark drove the catalog through 60 snapshots with 400 members and 12,000 shards. It needed 20 ms of CPU for each, of which 14 ms decoded the
-members' reports and 2.5 ms extended the chains. Encoding the table takes about 45 ms, and mostly overlaps the checks. Neither grows with the chains. Only the reread and the listing of packs did, because they decode every piece.
+**I expected the coordinator's CPU to matter, and it hardly does.** `BenchmarkCoordinator` drives the catalog and the barrier through snapshots of 400 members and 12,000 shards, on one core. Each takes 43 ms: 20 for the
+messages, 17 to decode the pieces and build the cut, 2 to extend the chains and 3.5 to encode the catalog's documents. I left that alone. None of it grows with the chains, and neither does the shard table.
+Only the reread and the listing of packs do, because they decode every piece.
 
 ## The reread
 
@@ -55,9 +56,11 @@ Moving the check had three consequences that the plan had not named:
 - **A repository that damages everything would cause full copies without end,** so a request gets at most two replacements.
 
 My first version did not end in time even for 90 shards: with 30 ms a request, the median `check` was 232 ms and every check was pending. The visit of the tables read one block of each in turn, and did so
-three times. Small tables now come through a cache, in one round trip.
+three times. Small tables now come through a cache, in one round trip. The median then was 100 ms with a point every 5 s, and no check was pending. With a point every second, the chains
+have too many packs after half a minute, and the snapshot waits the whole 232 ms.
 
-A recovery point listed its packs for up to 1 s before its decision, once a minute in a large cluster. With large tables that listing now runs beside it.
+A recovery point listed its packs for up to 1 s before its decision, once a minute in a large cluster. With large tables that listing now runs beside it. It and the pending check's listing
+now meet later barriers, so they use only a quarter of a core while an attempt runs.
 
 A safety snapshot checks only its new pieces, but decoded all tables behind the fence to find them, which took its whole 2 s on 400 servers. It now takes them from its own table. The older tables are
 checked against their hashes before the fence, and behind it only if that has not succeeded.
@@ -74,3 +77,26 @@ the retries after the 20th back off, or 100 attempts would not outlast an overlo
 
 With a point every second, a request usually meets a running one. Waiting for it would add up to a whole attempt. The request now cancels a point that is still before COMMIT after 100 ms, and its snapshot serves as that point.
 Cancelling at once would abandon uploads in small clusters too, whose exports end sooner, and a member may hold again only after 200 ms.
+
+## End to end
+
+3 servers, 90 shards, 1,500 transfers a second, a point every 5 s, and SeaweedFS behind a proxy that adds 30 ms, all on three cores. Medians of 7 snapshots in ms, one run of each, with the largest in brackets:
+
+| | `snapshot create` | EXPORT | COMMIT | Its stage, check, decide, publish |
+|---|---|---|---|---|
+| 0.3.1 | 1,517 [2,151] | 233 | 1,021 | |
+| Now | 754 [884] | 206 | 442 | 97, 100, 4, 237 |
+
+Three servers had a stagger of only 120 ms. A cluster of 12,000 shards did not form on three cores, so that size has only the two benchmarks.
+
+## Not built
+
+**Overlapping attempts.** The plan was to start a point from the previous marks while that cut commits, and to fail both if the earlier fails. With points back to back that each take D, a lost site loses up to 2 D, and
+overlap subtracts one COMMIT from that. COMMIT was 2 to 9 s when this was planned, and is now about 0.2 s for a point: 166 ms of requests, 20 ms of CPU and a write in the system group. Without overlap, the target of 3 s allows
+a D of 1.5 s, which leaves 1.3 s for the barrier and the export. With it, that would be 1.4 s. That does not pay for chains that depend on an undecided cut. If it is ever needed, start the next
+attempt at the *decision*: the chains are extended by then, a decided cut cannot fail, and a successor already starts attempts in that state. That hides the 92 ms of publishing.
+
+**A follower that repeats a late export.** A follower would stop applying at its hold, apply up to the leader's mark when told, and pin there. After 250 ms, the coordinator would give a late exporter's shards to it too.
+Every cut would then pause and pin all followers, for the sake of a few. It also needs the cut clock on followers, a second round of the transaction checksum with other owners, and the deletion of the losing pack, which no cut refers to.
+It was not built, because it could not have been simulated in time, and its gain is unknown: a slow machine now passes its leaderships on, and so exports nothing, and a second upload does not help a saturated repository.
+The slowest member therefore still sets the end of EXPORT, and one that freezes there costs the 5 s until the attempt aborts. The `median_ms`, `p90_ms` and `slowest` of EXPORT in the history show what it would gain.

@@ -65,7 +65,8 @@ The new coordinator addresses such a cluster without relays, apart from detours 
 ## Mistakes
 
 - CUT first left as soon as every shard was covered, so the third leader of a healthy cluster was always late. A tester pipelined a `GET` and a `SET` in one slot, whose views cannot be repeated, and 38 of 64 attempts
-  failed without any fault, against 0 of 26 on 0.3.1. The coordinator now waits 2 ms more for the remaining leaders, and a node that has kept such a view asks to be awaited in the next two attempts.
+  failed without any fault, against 0 of 26 on 0.3.1. The coordinator now waits 2 ms more for the remaining leaders, and a node that has kept such a view asks to be awaited.
+  On 48 VMs the same cause gave 29 of 32 aborts, most often on the busiest server. Requiring such a node's confirmation would bring the former barrier back for it, so CUT waits for it for five eighths of the hold, and then relies on its followers.
 - The simulator described its cluster without a version, so its first 3,600 passing seeds all ran the legacy translation. A mutant that sent no tags survived, which showed it.
 - The first version blamed a member whose hold timer had fired when the coordinator's links were the slow ones. The simulator's always-slow node failed on 10 of its first 2,116 seeds, because the wrong node lost its leaderships.
   The coordinator now names itself if no node has answered it in time.

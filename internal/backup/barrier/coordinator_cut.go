@@ -21,6 +21,8 @@ type cutState struct {
 	window Window
 	// confirmations does not change after the instant of the cut.
 	confirmations *coverage
+	// awaitedLeaders have had stale reads lately. CUT waits for them for most of the hold, because their pins may need that.
+	awaitedLeaders []base.NodeID
 	// pins holds the validated pin of shard i+1 at index i.
 	pins        []claim
 	pinnedCount int
@@ -34,19 +36,28 @@ func (c *Coordinator) startAcquire(now time.Duration) {
 	c.confirmations, c.pins, c.deadline = newCoverage(now, c.probe.replicaSets), make([]claim, len(c.claims)), now+c.window.HoldTimeout
 	for _, member := range c.members {
 		c.status.MemberCount += min(len(member.reported), 1)
+		if len(member.reported) > 0 && member.needsOwnConfirmation {
+			c.awaitedLeaders = append(c.awaitedLeaders, member.node)
+		}
 	}
 	c.startPhase(now, PhaseAcquire)
 	c.sendRequest(Message{Kind: KindAcquire, Generation: c.plan.Generation, Window: c.window}, assignClockOffset)
 }
 
 func (c *Coordinator) receiveConfirmation(now time.Duration, confirmation *Message) {
-	wasCovered := c.confirmations.isComplete()
-	switch c.confirmations.addAnswer(now, confirmation); {
-	case !c.confirmations.isComplete():
-	case c.confirmations.haveAllLeadersAnswered() || now+leaderWait >= c.window.StartTime+c.window.HoldTimeout/2:
+	if c.confirmations.addAnswer(now, confirmation); !c.confirmations.isComplete() {
+		return
+	}
+	switch lastTime := c.window.StartTime + c.window.HoldTimeout*5/8; {
+	case c.confirmations.haveAllLeadersAnswered():
+		c.deadline = now
+	case slices.ContainsFunc(c.awaitedLeaders, func(node base.NodeID) bool { return !c.confirmations.hasAnswered(node) }):
+		c.deadline = lastTime
+	default:
+		c.deadline = min(c.deadline, now+leaderWait, lastTime)
+	}
+	if now >= c.deadline {
 		c.endAcquire(now)
-	case !wasCovered:
-		c.deadline = now + leaderWait
 	}
 }
 
@@ -95,14 +106,16 @@ func (c *Coordinator) abortForHoldTimer(now time.Duration, failure Failure) {
 	}
 }
 
-// isPinCovered applies the coverage rule to the leader and the membership that a pin really had.
-func (c *Coordinator) isPinCovered(report *Message, pin *Leadership) bool {
-	if c.confirmations.answers[report.Origin].incarnation == report.Incarnation {
-		return true
-	}
+// hasConfirmed reports whether the process that sent report confirmed before the cut.
+func (c *Coordinator) hasConfirmed(report *Message) bool {
+	return c.confirmations.answers[report.Origin].incarnation == report.Incarnation
+}
+
+// haveFollowersStoodIn applies the coverage rule to the leader and the membership that a pin really had.
+func (c *Coordinator) haveFollowersStoodIn(report *Message, pin *Leadership) bool {
 	// Under another membership, the leader could have committed without any confirmed follower.
 	prepared := &c.memberships[pin.Shard-1]
-	if report.NeedsOwnConfirmation || pin.Membership.HighestReplica != prepared.HighestReplica || !pin.Membership.hasSameVoters(prepared) {
+	if pin.Membership.HighestReplica != prepared.HighestReplica || !pin.Membership.hasSameVoters(prepared) {
 		return false
 	}
 	return prepared.hasQuorum(func(node base.NodeID) bool {
@@ -123,7 +136,10 @@ func (c *Coordinator) receivePins(now time.Duration, member *memberState, report
 		case !c.isShard(pin.Shard) || c.pins[pin.Shard-1].member != nil:
 			c.abort(newFailure(member.node, CauseCoverage, "the pin of shard %d in term %d is not its only one", pin.Shard, pin.Term))
 			return
-		case !c.isPinCovered(report, &pin):
+		case report.NeedsOwnConfirmation && !c.hasConfirmed(report):
+			c.abort(newFailure(member.node, CauseSlowMember, "the member confirmed too late, and could not repeat a read that its mark had overtaken"))
+			return
+		case !c.hasConfirmed(report) && !c.haveFollowersStoodIn(report, &pin):
 			c.abort(newFailure(member.node, CauseSlowMember, "the member confirmed too late, and the followers of shard %d could not stand in for it", pin.Shard))
 			return
 		}

@@ -29,9 +29,6 @@ func groupReplicaSets(claims []claim, memberships []Membership) *replicaSets {
 	}
 	for index, membership := range memberships {
 		leader := claims[index].member.node
-		if claims[index].member.needsOwnConfirmation {
-			membership = Membership{}
-		}
 		if slices.ContainsFunc(indexesByLeader[leader], func(setIndex int) bool {
 			return slices.EqualFunc(grouped.sets[setIndex].membership.VoterSets[:], membership.VoterSets[:], haveSameNodes)
 		}) {

@@ -192,7 +192,7 @@ func (n *Node) startValidation(now time.Duration) {
 // OnStaleReads reports that a read which began before the last pin did not show the pinned state, whether or not the
 // member was late. Its clients will probably cause that again, so the next attempts wait for its own confirmation.
 func (n *Node) OnStaleReads(time.Duration) []Action {
-	const attemptCount = 2
+	const attemptCount = 32
 	n.ownConfirmationCount = 1 + attemptCount
 	return nil
 }

@@ -79,7 +79,7 @@ type Message struct {
 	Leaderships []Leadership
 	// LogSequences has the origin's own in KindHeld, and in KindValidated the highest that it had seen of each peer at its pin.
 	LogSequences LogSequences
-	// NeedsOwnConfirmation, in KindReport and KindValidated, means that no follower can stand in for the origin.
+	// NeedsOwnConfirmation, in KindValidated, means that no follower can stand in for the origin. In KindReport it predicts that.
 	NeedsOwnConfirmation bool
 	LongestHold          Measurement
 	// Slowest is the last node of a legacy relay's branch to confirm.

@@ -37,7 +37,7 @@ type Node struct {
 	// tag is the last one that was set, or nil.
 	tag   *Tag
 	clock coordinatorClock
-	// ownConfirmationCount is the number of attempts, including this one, in which no follower should stand in for this node.
+	// ownConfirmationCount is the number of attempts, including this one, in which CUT should wait for this node.
 	ownConfirmationCount int
 	// budget is shared with the result of NewSibling.
 	budget  *holdBudget

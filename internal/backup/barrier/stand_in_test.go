@@ -150,14 +150,16 @@ func TestLeaderThatIsBarelyLateConfirmsItself(t *testing.T) {
 	}
 }
 
-func TestLeaderWithStaleReadsIsAwaitedInTheNextTwoAttempts(t *testing.T) {
+func TestLeaderWithStaleReadsIsAwaitedForMostOfTheHold(t *testing.T) {
 	c := newReplicatedCluster(t, treeServerCount, 3)
+	countLateLeaders := func(freezeDuration time.Duration) int {
+		c.onFirst(KindAcquire, 1, func() { c.freeze(lateID, freezeDuration) })
+		return c.expectSuccess().LateLeaderCount
+	}
+	before := countLateLeaders(15 * time.Millisecond)
 	c.getServer(lateID).handle(c.getServer(lateID).node.OnStaleReads)
-	for _, expected := range []int{0, 0, 1} {
-		c.onFirst(KindAcquire, 1, func() { c.freeze(lateID, 20*time.Millisecond) })
-		if status := c.expectSuccess(); status.LateLeaderCount != expected {
-			t.Errorf("attempt %d: late leader count = %d, expected %d", c.plan.Attempt.Number, status.LateLeaderCount, expected)
-		}
+	if short, long := countLateLeaders(15*time.Millisecond), countLateLeaders(100*time.Millisecond); before != 1 || short != 0 || long != 1 {
+		t.Errorf("late leader counts = %d before the stale reads, then %d and %d, expected 1, 0 and 1", before, short, long)
 	}
 }
 

@@ -47,5 +47,8 @@ the runbook of 0.3.1, or has only a copy of the repository, would get exit statu
 | `NO_CUT_TIMELINE`, `NO_SECOND_READ` | It lists a cut out of order, or skips one. |
 | `OVERWRITE_HEAD`, `SKIP_TO_HEAD`, `ENTER_BEFORE_FIRST_CUT` | It ends without a cut. |
 
-The model has one series for each cluster and no expiry; `feed/branches_test.go` covers both, from every position to every later one. It assumes that a cluster publishes only while it has a lease. A coordinator that freezes
+The model has one series for each cluster and no expiry; `feed/branches_test.go` covers both, from every position to every later one. `TestFeedListsEveryCutOfARandomHistory` passed 400 seeds,
+and runs 8. Of eight mutants of the feed and the selectors, one survived at first, and the check of retired ids got its test for that.
+
+The model assumes that a cluster publishes only while it has a lease. A coordinator that freezes
 in the middle of a publication for over 30 s can add one cut later, which a consumer that has passed the branch does not get. The take-over has discarded the writes of that cut.

@@ -36,7 +36,7 @@ func (o Operation) GetError() error {
 	switch {
 	case o.MayHaveFencedSource && o.State != StateComplete:
 		return fmt.Errorf("restore of snapshot %s failed, and the cluster keeps its previous contents: %s; cluster %s may already be fenced, "+
-			"so repeat the command, or return to that cluster with `stillpoint node accept-disk`", o.SnapshotID, o.Reason, o.TakeOver.Superseded.ClusterID)
+			"so repeat the command, or stop this cluster and run `stillpoint node accept-disk` on that one", o.SnapshotID, o.Reason, o.TakeOver.Superseded.ClusterID)
 	case o.Request.IsInitial && o.State != StateComplete:
 		return fmt.Errorf("restore of snapshot %s failed: %s", o.SnapshotID, o.Reason)
 	case o.IsResumable:

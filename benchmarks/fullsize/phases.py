@@ -5,13 +5,14 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from results import MachineResults, Period, RunResults, divide, get_percentile, parse_time
-from sampler import SAMPLE_INTERVAL
 from stages import PROBE_BYTES
 from tables import format_number, format_percent, print_table
 
 HEADER = ["Phase", "Took, s", "Limit, s", "Half", "90%", "Last", "CPU, %: server / other / stolen / idle", "Sent MB/s; disk busy", "Waiting for", "The last ones"]
 # A machine is slow while it loses this share of its CPU time.
 SLOW_SHARE = 0.25
+# An idle server receives less than this in one sample.
+MAX_IDLE_KB = 100
 
 
 def get_median(values: list[float]) -> float:
@@ -102,8 +103,8 @@ class PhaseTable:
             name = "**Request to COMPLETE**" if request_seconds else "**Start of the attempt to COMPLETE**"
             self.add_row(f"{name} ({len(complete)}), {format_number(uploaded_bytes / 1e6)} MB", get_median(request_seconds or [end - start for start, end in periods]),
                          sum(phase_limits[phase] for phase in timings), [math.nan] * 3, periods)
-        if waits := [attempt["wait_ms"] / 1000 for attempt in complete if "wait_ms" in attempt]:
-            self.add_row("Until the start of the attempt", get_median(waits), 0, [math.nan] * 3, [])
+        if waits := [attempt["wait_ms"] / 1000 for attempt in attempts if "wait_ms" in attempt]:
+            self.add_row(f"A wait before an attempt ({len(waits)})", get_median(waits), 0, [math.nan] * 3, [])
         if aborted := [attempt for attempt in attempts if attempt["state"] == "FAILED"]:
             periods = [get_attempt_period(attempt) for attempt in aborted]
             named = [(self.servers_by_id[attempt["member"]], period) for attempt, period in zip(aborted, periods) if attempt.get("member") in self.servers_by_id]
@@ -138,18 +139,16 @@ class PhaseTable:
                      self.describe_last_ones(longest))
 
     def add_restore(self, operation: dict, stage_end: float) -> None:
-        """A server has finished staging at the last growth of its counter."""
         start, fence, switch, end = (parse_time(operation[name]) if name in operation else stage_end for name in ("start_time", "fence_time", "switch_time", "end_time"))
         limits, read_bytes = self.limits, operation.get("repository_read_bytes", 0)
         staging_limit, fence_limit = limits.round_trip + read_bytes / limits.download_rate, 8 * limits.round_trip + 2 * limits.small_upload
-        self.add_row(f"**Restore** of {operation.get('key_count', 0):,} keys, reading {format_number(read_bytes / 1e6)} MB", end - start,
+        self.add_row(f"**Restore** of {format_number(operation.get('staged_bytes', 0) / 1e6)} MB in all replicas, reading {format_number(read_bytes / 1e6)} MB", end - start,
                      staging_limit + fence_limit + 4 * limits.round_trip, [math.nan] * 3, [(start, end)])
-        finishes = sorted(((server.times[changes[-1][0]] - start, server) for server in self.servers
-                           if (changes := server.list_changes("restore_staged_bytes_total", (start, fence + SAMPLE_INTERVAL)))), key=lambda finish: finish[0])
+        finishes = sorted(((finish - start, server) for server in self.servers if (finish := find_end_of_download(server, (start, fence)))), key=lambda finish: finish[0])
         finish_seconds = [get_percentile([seconds for seconds, _ in finishes], share) for share in (0.5, 0.9, 1)]
         last_ones = [(server, (start, start + seconds)) for seconds, server in reversed(finishes[int(0.9 * len(finishes)):])]
         self.add_row("Staging, and the cut before the fence", fence - start, staging_limit, finish_seconds, [(start, start + finish_seconds[1] if finishes else fence)],
-                     self.describe_last_ones(last_ones, "restore_read_bytes_total"))
+                     self.describe_last_ones(last_ones, "received_kb"))
         self.add_row("Fence and safety snapshot; clients refused", switch - fence, fence_limit, [math.nan] * 3, [(fence, switch)])
         self.add_row("Switch and elections", end - switch, 4 * limits.round_trip, [math.nan] * 3, [(switch, end)])
 
@@ -160,3 +159,10 @@ class PhaseTable:
 
 def get_attempt_period(attempt: dict) -> Period:
     return parse_time(attempt["start_time"]), parse_time(attempt.get("completion_time", attempt["start_time"]))
+
+
+def find_end_of_download(server: MachineResults, period: Period) -> float | None:
+    """Returns when server had received 98% of its bytes in period, apart from its idle traffic."""
+    changes = [(row, change) for row, change in server.list_changes("received_kb", period) if change > MAX_IDLE_KB]
+    remaining = 0.98 * sum(change for _, change in changes)
+    return next((server.times[row] for row, change in changes if (remaining := remaining - change) <= 0), None)

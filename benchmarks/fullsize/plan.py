@@ -20,7 +20,7 @@ class Stage:
     duration: float = 0  # of the floor, or of the load before the first snapshot
     count: int = 0  # of snapshots, or of checked recovery points
     interval: float = 0.7  # from the outcome of a snapshot to the next request
-    reserve: float = 50  # of the timeout, for opening the accounts, the warm-up and the checks
+    reserve: float = 55  # of the timeout, for opening the accounts, the warm-up and the checks
     connections: int = 1  # from each generator to each server
     faults: float = 0  # from the start of the stage to the first of the faults; 0 injects none
     slow: tuple[int, ...] = ()  # indexes of the servers that lose CPU time
@@ -59,6 +59,11 @@ class Plan:
         return self.hosts[self.server_count + self.generator_count:]
 
     @property
+    def data_stores(self) -> list[str]:
+        """The first S3 server has the metadata. Among four or more it has nothing else, since every request needs it."""
+        return self.stores[1:] if len(self.stores) >= 4 else self.stores
+
+    @property
     def hub(self) -> str:
         """The first generator, which also performs the administrative steps."""
         return self.hosts[self.server_count]
@@ -82,12 +87,12 @@ class Plan:
 
     @property
     def s3_endpoints(self) -> list[str]:
-        return [f"http://{host}:{S3_PORT}" for host in self.stores]
+        return [f"http://{host}:{S3_PORT}" for host in self.data_stores]
 
     @property
     def s3_endpoint(self) -> str:
-        """The gateway of this machine. That of an S3 server is its own."""
-        return self.s3_endpoints[(self.instance - self.generator_count) % len(self.stores)]
+        """The gateway of this machine. That of an S3 server with data is its own."""
+        return self.s3_endpoints[(self.index - len(self.hosts)) % len(self.data_stores)]
 
     def list_seeds(self, port: int) -> str:
         return ",".join(f"{host}:{port}" for host in self.servers[:3])

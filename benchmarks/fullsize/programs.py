@@ -87,7 +87,7 @@ class Programs:
         return self._list_store_services() if plan.role == "store" else {}
 
     def _list_store_services(self) -> dict[str, list]:
-        """The first S3 server also has the metadata. Anonymous requests create the bucket and measure its bandwidth."""
+        """Anonymous requests create the bucket and measure its bandwidth."""
         plan, actions = self.plan, ["Admin", "Read", "Write", "List"]
         identities = [{"name": "benchmark", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}], "actions": actions},
                       {"name": "anonymous", "actions": actions}]
@@ -98,7 +98,7 @@ class Programs:
             *weed, "server", f"-ip={plan.host}", "-ip.bind=0.0.0.0", "-dir=.", "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=1024",
             "-volume=false", "-filer", f"-master.port={MASTER_PORTS[0]}", f"-master.port.grpc={MASTER_PORTS[1]}",
             f"-filer.port={FILER_PORTS[0]}", f"-filer.port.grpc={FILER_PORTS[1]}"]} if plan.host == first_store else {}
-        if request_url(f"http://{first_store}:{FILER_PORTS[0]}/", 2) is not None:  # A gateway can exit if it starts before the filer.
+        if plan.host in plan.data_stores and request_url(f"http://{first_store}:{FILER_PORTS[0]}/", 2) is not None:  # A gateway can exit if it starts before the filer.
             services["volume"] = [*weed, "volume", f"-ip={plan.host}", "-ip.bind=0.0.0.0", "-dir=volumes", "-max=24", "-minFreeSpace=0",
                                   f"-port={VOLUME_PORTS[0]}", f"-port.grpc={VOLUME_PORTS[1]}", f"-mserver={first_store}:{MASTER_PORTS[0]}.{MASTER_PORTS[1]}"]
             services["gateway"] = [*weed, "s3", "-ip.bind=0.0.0.0", f"-port={S3_PORT}", f"-port.grpc={S3_PORT + 1}", "-port.iceberg=0", "-config=s3.json",
@@ -110,9 +110,9 @@ def create_bucket(plan: Plan) -> bool:
     """Succeeds once every S3 server has registered. It then has created the volumes, so that the first uploads spread evenly."""
     master, bucket = f"http://{plan.stores[0]}:{MASTER_PORTS[0]}", f"{plan.s3_endpoint}/{BUCKET}"
     status = request_url(f"{master}/dir/status", 3) or b""
-    if status.count(b'"Url"') < len(plan.stores):
+    if status.count(b'"Url"') < len(plan.data_stores):
         return False
     request_url(bucket, 3, "PUT")
     if request_url(bucket, 3, "HEAD") is None:
         return False
-    return request_url(f"{master}/vol/grow?collection={BUCKET}&count={4 * len(plan.stores)}", 30) is not None
+    return request_url(f"{master}/vol/grow?collection={BUCKET}&count={4 * len(plan.data_stores)}", 30) is not None

@@ -21,7 +21,7 @@ METRICS = re.compile(
     r"^(?:stillpoint_)?((?:process_cpu_seconds_total|process_resident_memory_bytes|transactions_total|client_commands_total|client_errors_total"
     r"|overload_refusals_total|raft_elections_won_total|raft_relief_transfers_total|raft_node_slow|raft_node_delay_seconds|stale_views_total"
     r"|raft_log_sync_seconds_sum|export_uploaded_bytes_total"
-    r"|restore_(?:read|staged)_bytes_total|snapshot_hold_seconds_(?:sum|count)|cluster_is_coordinator|recovery_points_total)(?:\{.*\})?) (\S+)$", re.MULTILINE)
+    r"|snapshot_hold_seconds_(?:sum|count)|cluster_is_coordinator|recovery_points_total)(?:\{.*\})?) (\S+)$", re.MULTILINE)
 BACKUP_FRAME = re.compile(r"internal/(backup/(export|restore|snapshot|checksum)|repository)")
 
 
@@ -66,7 +66,7 @@ def list_wait_sites() -> set[str]:
     sites = set()
     for block in (request_url(f"{LOCAL_ADMIN_URL}/debug/pprof/goroutine?debug=1", 1) or b"").decode().split("\n\n"):
         frames = re.findall(r"^#\t0x\w+\t(\S+)\+0x", block, re.MULTILINE)
-        if backup_frames := [frame for frame in frames if BACKUP_FRAME.search(frame)]:
+        if backup_frames := [frame for frame in frames if BACKUP_FRAME.search(frame) and "watchDiskSpace" not in frame]:
             own_frame = next(frame for frame in frames if "stillpoint/internal" in frame)
             sites.add("S3" if "repository/driver" in own_frame else " < ".join(dict.fromkeys(frame.rpartition("/")[2] for frame in (own_frame, backup_frames[0]))))
     return sites

@@ -21,7 +21,7 @@ from results import parse_time
 SHARDS_PER_SERVER, ACCOUNTS_PER_SERVER = 30, 5000
 WARM_UP_SECONDS, JOURNAL_TTL_SECONDS, SLOWDOWN_DELAY_SECONDS = 5, 20, 12
 PROBE_BYTES = 4_000_000
-HISTORY_INTERVAL, PROFILE_SECONDS = 10, 8
+HISTORY_INTERVAL, PROFILE_SECONDS = 10, 5
 NODE_FIELDS = ("id", "admin_address", "state", "leader_count", "is_slow")
 
 
@@ -136,7 +136,7 @@ class StageRun:
         self.results["round_trip"] = statistics.median(measure_seconds(lambda: socket.create_connection(neighbour, 2).close() or True) for _ in range(9))
         time.sleep(max(self.start_time + plan.index / plan.server_count - time.time(), 0))
         self.results["small_upload"] = min(measure_seconds(lambda: request_url(url, 2, "PUT", b"small")) for _ in range(2))
-        body, transfer_seconds = os.urandom(PROBE_BYTES), 1 + plan.server_count / len(plan.stores) * PROBE_BYTES / 100e6
+        body, transfer_seconds = os.urandom(PROBE_BYTES), 1 + plan.server_count / len(plan.data_stores) * PROBE_BYTES / 100e6
         for name, start_time, request in (("upload", self.start_time + 1.3, ("PUT", body)), ("download", self.start_time + 1.3 + transfer_seconds, ("GET",))):
             time.sleep(max(start_time - time.time(), 0))
             if request_url(url, max(self.deadline - time.time(), 0.1), *request) is not None:

@@ -71,3 +71,7 @@ The new coordinator addresses such a cluster without relays, apart from detours 
 - The first version blamed a member whose hold timer had fired when the coordinator's links were the slow ones. The simulator's always-slow node failed on 10 of its first 2,116 seeds, because the wrong node lost its leaderships.
   The coordinator now names itself if no node has answered it in time.
 - The cut clock first subtracted a lateness from a later reading of the time, so a stall between the two moved it past the cut. A review against the model found that. It now gets an instant.
+
+## The question for separate machines
+
+One machine has too few late leaders under real load. So, before 500 machines depend on it: **on 48 servers at 2,000 transfers a second each, with two slow ones, do the changes above raise the share of complete attempts from 64% to 90%?**

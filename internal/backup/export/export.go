@@ -26,6 +26,8 @@ const (
 	defaultPackBytes = 256 << 20
 	// stepBytes is the work between two calls of the pacer. It takes about 0.1 ms of CPU.
 	stepBytes = 32 << 10
+	// omittedCostDivisor scales the work of a value that is only skipped. Evidence is most of a payment's changes.
+	omittedCostDivisor = 16
 )
 
 var (
@@ -263,11 +265,14 @@ func (e *exporter) wrapSource(source base.Source) base.Source {
 			if err == nil && e.IsAborted != nil && len(stored.Key) >= record.PrefixLength && !stored.IsTombstone {
 				stored.Value, err = record.RefuseIntents(record.Kind(stored.Key[2]), stored.Value, e.IsAborted)
 			}
-			if err == nil && !header.IsOmitted(stored.Key) {
-				memory.WaitForCollection(int64(len(stored.Value)))
-				err = visit(stored)
-			}
 			if err != nil {
+				return err
+			}
+			if header.IsOmitted(stored.Key) {
+				return e.recordWork(ctx, len(stored.Key)+len(stored.Value)/omittedCostDivisor)
+			}
+			memory.WaitForCollection(int64(len(stored.Value)))
+			if err := visit(stored); err != nil {
 				return err
 			}
 			return e.recordWork(ctx, len(stored.Key)+len(stored.Value))

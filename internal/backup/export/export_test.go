@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -178,4 +179,25 @@ func TestWorkersExportAPrefixOfTheRanges(t *testing.T) {
 	request.MaxBytes, request.Ranges = 0, request.Ranges[exportedCount:]
 	requireNoError(t, f.export(t.Context(), request))
 	f.checkSnapshot()
+}
+
+func TestSkippedEvidenceCostsLittleOfThePacersRate(t *testing.T) {
+	const evidenceBytes = 8 << 20
+	f := newFixture(t, 1, openEngine(t, t.TempDir(), storage.Options{MemoryBytes: 256 << 20}))
+	f.write([]int{1}, valueBytes)
+	group, err := f.replicas[0].OpenGroup(base.NewGroupID(testGeneration, 1))
+	requireNoError(t, err)
+	f.replicas[0].InitializeChangeFloor(base.NewGroupID(testGeneration, 1), 1)
+	batch := group.NewBatch()
+	for index := range evidenceBytes >> 12 {
+		batch.Set(record.AppendKey(nil, 0, record.KindEvidence, fmt.Append(nil, "id", index)), make([]byte, 1<<12))
+	}
+	requireNoError(t, batch.Commit(storage.Applied{Index: 2, Term: 3}))
+	var workBytes int
+	results, err := WriteRanges(t.Context(), Request{Engine: f.replicas[0], Repository: f.repository, SnapshotID: repository.FormatID("c", 1), Generation: testGeneration,
+		Ranges: []Range{{Shard: 1, AfterIndex: 1}}, OnProgress: func(byteCount int) { workBytes += byteCount }})
+	requireNoError(t, err)
+	if results[0].AfterIndex != 1 || workBytes == 0 || workBytes > evidenceBytes/8 {
+		t.Errorf("result = %+v after %d bytes of work, expected an increment that costs up to %d", results[0], workBytes, evidenceBytes/8)
+	}
 }

@@ -89,6 +89,19 @@ Cancelling at once would abandon uploads in small clusters too, whose exports en
 
 Three servers had a stagger of only 120 ms. A cluster of 12,000 shards did not form on three cores, so that size has only the two benchmarks.
 
+## What 48 servers showed
+
+A run on 48 cloud machines had the new COMMIT and no stagger, but still the second between holds. At 750 transfers a second for each server, a snapshot took 0.39 s at the median, of which COMMIT took 0.12.
+With a point every second, the lost writes were 2.2 s at the 99th percentile. At 2,000 a second with two slow machines it took 3.1 s, of which EXPORT took 1.5. That had two causes that I had not expected.
+
+**The last exporter was the busiest server, not a slow one, and it waited for its own pacer.** A snapshot processed 388 MB to upload 27. That server had 2.5 times the mean, or 20 MB, which takes 1.3 s at the pacer's floor of
+16 MiB/s, and it took 1.39. On three local servers, 78% of the processed bytes were the evidence of transactions, which the export skips, and the pacer charged them like bytes that are compressed and uploaded.
+A skipped value now costs a sixteenth. For 3 s of 3,000 transfers a second, that lowered the charged bytes from 9.3-11.5 to 2.9-3.3 MB, and EXPORT from 133-259 to 71-77 ms (three snapshots each, on a busy machine). Seeking past the evidence would also
+save the time to skip it, but the merge of the change log's runs cannot seek.
+
+**With one snapshot after the other, the pending check never ended.** In a later stage it was reading in 45% of the samples during EXPORT, and COMMIT took 0.66 s, on a store of 144 MB/s. A check that follows another within a minute
+now uses 2 nodes, and no early check of a large cut starts beside it. Each continues at the shard where the last one stopped. The gain of that is not measured.
+
 ## Not built
 
 **Overlapping attempts.** The plan was to start a point from the previous marks while that cut commits, and to fail both if the earlier fails. With points back to back that each take D, a lost site loses up to 2 D, and
@@ -98,5 +111,5 @@ attempt at the *decision*: the chains are extended by then, a decided cut cannot
 
 **A follower that repeats a late export.** A follower would stop applying at its hold, apply up to the leader's mark when told, and pin there. After 250 ms, the coordinator would give a late exporter's shards to it too.
 Every cut would then pause and pin all followers, for the sake of a few. It also needs the cut clock on followers, a second round of the transaction checksum with other owners, and the deletion of the losing pack, which no cut refers to.
-It was not built, because it could not have been simulated in time, and its gain is unknown: a slow machine now passes its leaderships on, and so exports nothing, and a second upload does not help a saturated repository.
+It was not built, because it could not have been simulated in time, and its gain is unknown: a slow machine now passes its leaderships on, and so exports nothing, the late exporter on 48 servers was a pacer's doing, and a second upload does not help a saturated repository.
 The slowest member therefore still sets the end of EXPORT, and one that freezes there costs the 5 s until the attempt aborts. The `median_ms`, `p90_ms` and `slowest` of EXPORT in the history show what it would gain.

@@ -27,9 +27,12 @@ const (
 
 	// commitCheckTimeout leaves time to cancel the reads, so that the check delays COMPLETE by at most 250 ms.
 	commitCheckTimeout = 230 * time.Millisecond
-	// Exports share the repository with the early and the pending check, so few nodes read for those.
-	earlyCheckNodeCount   = 4
-	pendingCheckNodeCount = 16
+	// Exports share the repository with these checks, so few nodes read for them. A pending check that starts within
+	// frequentCheckInterval of the previous one has only frequentCheckNodeCount.
+	earlyCheckNodeCount    = 4
+	pendingCheckNodeCount  = 16
+	frequentCheckNodeCount = 2
+	frequentCheckInterval  = time.Minute
 	// pendingCheckWaitTimeout is how long a deletion waits for the pending checks.
 	pendingCheckWaitTimeout = pieceCheckTimeout + 2*time.Second
 )
@@ -72,6 +75,9 @@ func (c *coordinator) startEarlyCheck(attemptID string) *earlyCheck {
 		store, head, err := c.openStatement(ctx, stored.GetTarget(), stored.Head)
 		if cmp.Or(err, fault.Inject(PointEarlyCheck)) != nil || head.Manifest == nil || head.Manifest.Generation != stored.Generation {
 			return
+		}
+		if len(stored.PendingChecks) > 0 && hasLargeTables(*head.Manifest) {
+			return // The pending check is reading the same chains.
 		}
 		scope := fullCheckScope
 		scope.maxNodeCount, scope.intactKeys = earlyCheckNodeCount, check.intactKeys
@@ -129,11 +135,17 @@ func (c *coordinator) checkSnapshotBriefly(ctx context.Context, store *repositor
 func (c *coordinator) runPendingChecks() {
 	var checks []catalog.PendingCheck
 	var failureCount int
+	var previousEndTime time.Time
 	for c.ctx.Err() == nil && c.waitUntil(c.ctx, func() bool {
 		checks = c.manager.GetHeader().PendingChecks
 		return len(checks) > 0
 	}) == nil {
-		err := c.checkPublishedSnapshots(checks)
+		nodeCount := pendingCheckNodeCount
+		if time.Since(previousEndTime) < frequentCheckInterval {
+			nodeCount = frequentCheckNodeCount
+		}
+		err := c.checkPublishedSnapshots(checks, nodeCount)
+		previousEndTime = time.Now()
 		if err != nil && c.isRepositoryReadable(c.ctx) { // An outage only postpones the check.
 			failureCount++
 		}
@@ -156,7 +168,7 @@ func (c *coordinator) runPendingChecks() {
 }
 
 // checkPublishedSnapshots asks for a scrub of the damaged objects of the newest listed snapshot among checks.
-func (c *coordinator) checkPublishedSnapshots(checks []catalog.PendingCheck) error {
+func (c *coordinator) checkPublishedSnapshots(checks []catalog.PendingCheck, maxNodeCount int) error {
 	if err := fault.Inject(PointPendingCheck); err != nil {
 		return err
 	}
@@ -169,18 +181,18 @@ func (c *coordinator) checkPublishedSnapshots(checks []catalog.PendingCheck) err
 	}
 	for _, check := range slices.Backward(checks) {
 		if _, isListed := stored.FindSnapshot(check.ID); isListed {
-			return c.checkPublishedSnapshot(ctx, store, check.ID)
+			return c.checkPublishedSnapshot(ctx, store, check.ID, maxNodeCount)
 		}
 	}
 	return nil
 }
 
-func (c *coordinator) checkPublishedSnapshot(ctx context.Context, store *repository.Repository, id string) error {
+func (c *coordinator) checkPublishedSnapshot(ctx context.Context, store *repository.Repository, id string, maxNodeCount int) error {
 	manifest, err := store.ReadFailedManifest(ctx, id)
 	result := checkResult{err: err}
 	if err == nil {
 		scope := fullCheckScope
-		scope.maxNodeCount, scope.listingCycle = pendingCheckNodeCount, c.newBackgroundDutyCycle()
+		scope.maxNodeCount, scope.listingCycle = maxNodeCount, c.newBackgroundDutyCycle()
 		result = c.inspectCut(ctx, store, manifest, scope)
 	}
 	if !result.hasDamage() && result.err != nil {

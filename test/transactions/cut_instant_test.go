@@ -73,9 +73,9 @@ func TestReadsAgreeWithCutsBesideAStallingLeader(t *testing.T) {
 	}
 	routines.Go(func() { h.sendReads(ctx) })
 	snapshots, attemptCount := map[string]history.Snapshot{}, 0
-	for range *stalledSnapshotCount {
+	for round := range *stalledSnapshotCount {
 		requestTime := h.getTime()
-		created := c.createSnapshotDuringStall(stalling, third)
+		created := c.createSnapshotDuringStall(stalling, third, round%2 == 0)
 		snapshots[created.ID], attemptCount = history.Snapshot{RequestTime: requestTime, ResponseTime: h.getTime()}, attemptCount+len(created.Attempts)
 	}
 	stopRoutines()
@@ -91,8 +91,9 @@ func TestReadsAgreeWithCutsBesideAStallingLeader(t *testing.T) {
 }
 
 // createSnapshotDuringStall pauses stalling for 50 to 100 ms, from between its report in PREPARE and ACQUIRE.
-// ACQUIRE waits for that start, because the report of the leader third is delayed.
-func (c testCluster) createSnapshotDuringStall(stalling, third *devcluster.Node) (created devcluster.Snapshot) {
+// ACQUIRE waits for that start, because the report of the leader third is delayed. Without isPaused, it delays the
+// messages of peers to stalling by that time instead, so that it serves reads and applies entries until its pin.
+func (c testCluster) createSnapshotDuringStall(stalling, third *devcluster.Node, isPaused bool) (created devcluster.Snapshot) {
 	c.SetFaultPoints(third, fault.Point{Name: snapshot.PointMemberPrepare, Action: fault.ActionSleep, TriggerLimit: 1})
 	ctx, done := clustertest.NewContext(c.t), make(chan error, 1)
 	go func() {
@@ -101,9 +102,16 @@ func (c testCluster) createSnapshotDuringStall(stalling, third *devcluster.Node)
 		done <- err
 	}()
 	c.waitForTrigger(third, snapshot.PointMemberPrepare)
-	stalling.Pause()
-	time.AfterFunc(50*time.Millisecond+rand.N(50*time.Millisecond), stalling.Resume)
+	duration := 50*time.Millisecond + rand.N(50*time.Millisecond)
+	if isPaused {
+		stalling.Pause()
+		time.AfterFunc(duration, stalling.Resume)
+	} else {
+		c.SetFaultPlan(stalling, fault.Plan{Links: []fault.Link{{Direction: fault.Inbound, Delay: duration}}})
+	}
 	c.SetFaultPoints(third)
+	time.Sleep(duration)
+	c.SetFaultPlan(stalling, fault.Plan{})
 	c.Must(<-done)
 	return created
 }

@@ -404,7 +404,7 @@ func (t *peerTable) sendBatch(p *peer) {
 	}
 	header.put(p.batch)
 	if relief := &t.core.relief; relief.sendsReports {
-		p.batch = appendDelayReport(p.batch, relief.buildReport(p, relief.state, t.core.now))
+		p.batch = appendDelayReport(p.batch, relief.buildReport(p, relief.getReportedState(), t.core.now))
 	}
 	p.batch = t.core.Environment.Send(p.id, appendBarrierTag(p.batch, t.barrierTag))
 	if cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {

@@ -21,6 +21,9 @@ const (
 	// ratio keeps an overload of all nodes from moving anything.
 	minSlowDelay   = 20 * time.Millisecond
 	slowDelayRatio = 3
+	// It becomes slow when its delays over consecutive late ticks add up to slowDelayCount times that threshold. Shared
+	// machines often just exceed it for a few ticks.
+	slowDelayCount = 6
 	// unreportedDelay is assumed for peers before base.FeatureRelief, when only a very slow log is found.
 	unreportedDelay = 100 * time.Millisecond
 	// A late node becomes slow at once if it leads minUrgentLoad. Otherwise it has few samples and delays few
@@ -34,6 +37,9 @@ const (
 
 	// A successor has room while the delay of the leader is at least roomDelayRatio times its own.
 	roomDelayRatio = 2
+	// A successor that has lately been slow may look fast only because it leads little. It takes one group at a time,
+	// unless the delay of the leader is urgentDelayRatio times that at which the leader would be late beside it.
+	urgentDelayRatio = 2
 	// feedbackTime is how long the delays take to show the effect of a move.
 	feedbackTime = 500 * time.Millisecond
 	// maxReliefWait bounds how long SuspendChanges postpones a move.
@@ -52,8 +58,6 @@ const (
 	// replicasPerReturn of its replicas, and at least one.
 	returnIntervalDivisor = 10
 	replicasPerReturn     = 90
-	// falseAlarmTime replaces that time for a node that has lost no leadership, so that it can soon take those of others.
-	falseAlarmTime = 500 * time.Millisecond
 
 	// The load of a group is the bytes that it logs in a second, and requestLoad for each entry and quorum check.
 	requestLoad      = 100
@@ -73,8 +77,13 @@ const (
 	// prefer it. Only the second one invites leaderships.
 	reliefRecovering
 	reliefAccepting
+	// reliefResting is how a node reports reliefSlow once it has kept up for feedbackTime. Its own leaderships do
+	// not return yet, but it can relieve a peer.
+	reliefResting
 	reliefStateEnd
 )
+
+func (s reliefState) isSlow() bool { return s == reliefSlow || s == reliefResting }
 
 // groupLoad is the moving average of the load of one group.
 type groupLoad struct{ added, perSecond int64 }
@@ -102,9 +111,9 @@ type reliefPolicy struct {
 	lowestDelay time.Duration
 	// keptUpTime is how much longer the node has kept up than not, since it was last late or won a leadership.
 	keptUpTime time.Duration
-	// The node has been late for lateTickCount ticks, since timelyTime.
-	timelyTime    time.Duration
-	lateTickCount int
+	// The node has been late for lateTickCount ticks, since timelyTime. lateDelaySum adds up their delays.
+	timelyTime, lateDelaySum time.Duration
+	lateTickCount            int
 	// recoveryTime is how long it must keep up. Its last recovery was at recoveredTime, or 0.
 	recoveryTime, recoveredTime time.Duration
 
@@ -133,7 +142,7 @@ func (r *reliefPolicy) getPeerDelay(p *peer) time.Duration {
 
 // getBatchInterval returns the least time between two batches to the peer, unless the second is prompt.
 func (d *peerDelay) getBatchInterval() time.Duration {
-	if d.reported.state != reliefSlow {
+	if !d.reported.state.isSlow() {
 		return 0
 	}
 	return min(max(d.reported.delay, minSlowBatchInterval), maxSlowBatchInterval)
@@ -145,7 +154,20 @@ func (r *reliefPolicy) isNodeSlow(id base.ReplicaID) bool {
 		return r.state == reliefSlow
 	}
 	p := r.core.peers[id.Node()]
-	return p != nil && p.delay.reported.state == reliefSlow
+	return p != nil && p.delay.reported.state.isSlow()
+}
+
+// getReportedState returns the state of a delayReport.
+func (r *reliefPolicy) getReportedState() reliefState {
+	if r.state == reliefSlow && r.keptUpTime >= feedbackTime {
+		return reliefResting
+	}
+	return r.state
+}
+
+// computeSlowDelay returns the delay from which a node is late beside a peer with peerDelay.
+func computeSlowDelay(peerDelay time.Duration) time.Duration {
+	return max(minSlowDelay, slowDelayRatio*peerDelay)
 }
 
 // tick runs before the ticks of the replicas.
@@ -187,9 +209,10 @@ func (r *reliefPolicy) updateState(elapsed time.Duration) {
 			reference = min(reference, r.getPeerDelay(p))
 		}
 	}
-	slowDelay := max(minSlowDelay, slowDelayRatio*reference)
-	if r.lateTickCount++; delay < slowDelay || fault.KeepsLeaders {
-		r.timelyTime, r.lateTickCount = c.now, 0
+	slowDelay := computeSlowDelay(reference)
+	r.lateTickCount, r.lateDelaySum = r.lateTickCount+1, r.lateDelaySum+delay
+	if delay < slowDelay || fault.KeepsLeaders {
+		r.timelyTime, r.lateTickCount, r.lateDelaySum = c.now, 0, 0
 	}
 	// A node can take more load while it is far from late, or while its load adds little to what its link and its disk need anyway.
 	r.lowestDelay = min(r.lowestDelay, delay)
@@ -203,7 +226,7 @@ func (r *reliefPolicy) updateState(elapsed time.Duration) {
 		r.keptUpTime = max(r.keptUpTime-elapsed, 0)
 	}
 	// Round trips rise on both sides of a link at once, so the second tick gives the reports of the peers time to arrive.
-	isLate := r.lateTickCount >= 2 || r.lateTickCount == 1 && r.getPauseDelay() >= slowDelay
+	isLate := r.lateTickCount >= 2 && r.lateDelaySum >= slowDelayCount*slowDelay || r.lateTickCount > 0 && r.getPauseDelay() >= slowDelay
 	switch {
 	case r.state != reliefSlow && isLate && (r.peakLoad >= minUrgentLoad || c.isExpired(r.timelyTime, idleSlowTime)):
 		r.recoveryTime = min(2*r.recoveryTime, maxRecoveryTime)
@@ -214,7 +237,7 @@ func (r *reliefPolicy) updateState(elapsed time.Duration) {
 		r.setState(reliefSlow)
 		c.Logger.Warn("this node is much slower than a peer, so it passes its leaderships on",
 			"network_delay", r.networkDelay, "sync_duration", r.syncs.median, "pause_delay", r.getPauseDelay(), "peer_delay", reference, "recovery_time", r.recoveryTime)
-	case r.state == reliefSlow && r.keptUpTime >= falseAlarmTime && r.moveTime < r.stateTime && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
+	case r.state == reliefSlow && r.keptUpTime >= feedbackTime && r.moveTime < r.stateTime && !slices.ContainsFunc(c.ordered, (*replica).awaitsLeadership):
 		c.Logger.Info("this node keeps up again, and has kept its leaderships", "delay", delay, "peer_delay", reference, "slow_duration", c.now-r.stateTime)
 		r.setState(reliefNone)
 	case r.state == reliefSlow && r.keptUpTime >= r.recoveryTime:
@@ -284,8 +307,9 @@ func (l *leadership) transferAtOnce(successor base.ReplicaID) {
 	}
 }
 
-// planMoves gives each successor at most half of the load that this node had, in each feedbackTime. A group with more than that goes last and
-// alone: if it is what overloads this node, the departure of the others may be enough, and it would overload any successor.
+// planMoves gives each successor at most half of the load that this node had, in each feedbackTime. A group with more than
+// that goes last and alone: if it is what overloads this node, the departure of the others may be enough, and it would
+// overload any successor.
 func (r *reliefPolicy) planMoves() (moves []reliefMove) {
 	c := r.core
 	for _, p := range c.orderedPeers {
@@ -330,10 +354,11 @@ func (r *reliefPolicy) listSuccessors(leader *replica) (successors []base.Replic
 	c, voters, delay := r.core, leader.membership.voters, r.getDelay()
 	for offset := range voters {
 		id := voters[(offset+leader.getSuccessorOffset())%len(voters)]
-		if !leader.leadership.isReady(id) || !c.canLead(id) || !c.isUpWithout(id, flagRebuilding) || !leader.isTargeted(id) || slices.Contains(leader.target.ExcludedLeaders, id.Node()) {
+		isAllowed := leader.isTargeted(id) && !slices.Contains(leader.target.ExcludedLeaders, id.Node())
+		if !isAllowed || !leader.leadership.isReady(id) || !c.canLead(id) || !c.isUpWithout(id, flagRebuilding) {
 			continue
 		}
-		if r.isNodeSlow(id) || 2*delay < minSlowDelay || delay < roomDelayRatio*r.getPeerDelay(c.getPeer(id.Node())) {
+		if p := c.getPeer(id.Node()); p.delay.reported.state == reliefSlow || 2*delay < minSlowDelay || delay < roomDelayRatio*r.getPeerDelay(p) {
 			continue
 		}
 		if id.Node() == leader.target.Leader {
@@ -342,12 +367,21 @@ func (r *reliefPolicy) listSuccessors(leader *replica) (successors []base.Replic
 			successors = append(successors, id)
 		}
 	}
+	if slices.ContainsFunc(successors, func(id base.ReplicaID) bool { return !r.isNodeSlow(id) }) {
+		return slices.DeleteFunc(successors, r.isNodeSlow)
+	}
 	return successors
 }
 
-// findFastestSuccessor returns 0 if there is none.
+// takesFullShare reports whether successor may get more than one ordinary group at a time.
+func (r *reliefPolicy) takesFullShare(successor base.ReplicaID) bool {
+	p := r.core.getPeer(successor.Node())
+	return p.delay.reported.state == reliefNone || r.getDelay() >= urgentDelayRatio*computeSlowDelay(r.getPeerDelay(p))
+}
+
+// findFastestSuccessor returns the successor for a hot shard or the system group, or 0.
 func (r *reliefPolicy) findFastestSuccessor(leader *replica) base.ReplicaID {
-	successors := r.listSuccessors(leader)
+	successors := slices.DeleteFunc(r.listSuccessors(leader), func(id base.ReplicaID) bool { return !r.takesFullShare(id) })
 	if len(successors) == 0 {
 		return 0
 	}
@@ -359,9 +393,7 @@ func (r *reliefPolicy) findFastestSuccessor(leader *replica) base.ReplicaID {
 // reserveSuccessor adds the group of leader to the plannedLoad of a successor, and returns that, or 0.
 func (r *reliefPolicy) reserveSuccessor(leader *replica) base.ReplicaID {
 	for _, id := range r.listSuccessors(leader) {
-		// A node that recovers may look fast only because it leads little. It takes one group at a time.
-		p := r.core.getPeer(id.Node())
-		if p.relief.plannedLoad == 0 || p.delay.reported.state == reliefNone && 2*p.relief.plannedLoad < r.peakLoad {
+		if p := r.core.getPeer(id.Node()); p.relief.plannedLoad == 0 || 2*p.relief.plannedLoad < r.peakLoad && r.takesFullShare(id) {
 			p.relief.plannedLoad += leader.getLoad()
 			return id
 		}

@@ -180,6 +180,35 @@ func TestTwoSlowReplicasHandOverToTheThird(t *testing.T) {
 	}
 }
 
+func TestPeersThatWaitForTheirRecoveryRelieveASlowNode(t *testing.T) {
+	for _, slow := range slowdowns {
+		t.Run(slow.name, func(t *testing.T) {
+			c := newReliefCluster(t, base.MaxClusterVersion)
+			c.inboundDelays[1], c.inboundDelays[2] = 50*time.Millisecond, 50*time.Millisecond
+			c.runLoadUntil(2*time.Second, "node 3 to lead all shards", c.hasLeaderCounts(0, 0, reliefGroupCount))
+			c.inboundDelays[1], c.inboundDelays[2] = 0, 0
+			c.nodes[0].relief.recoveryTime, c.nodes[1].relief.recoveryTime = maxRecoveryTime, maxRecoveryTime
+			c.runLoadFor(2 * time.Second)
+			slow.apply(c, 3, 1)
+			c.runLoadUntil(slow.timeout+time.Second, "node 3 to lead no shard", func() bool { return c.nodes[2].countLedShards() == 0 })
+			c.runLoadFor(coordinatorSlowDiskTime + time.Second)
+			c.expectNoElection(10 * time.Second)
+		})
+	}
+}
+
+func TestBriefAndMildDelaysMoveNothing(t *testing.T) {
+	c := newReliefCluster(t, base.MaxClusterVersion)
+	for range 10 {
+		c.inboundDelays[1] = minSlowDelay * 5 / 4
+		c.expectNoElection(400 * time.Millisecond)
+		c.inboundDelays[1] = 0
+		c.expectNoElection(time.Second)
+	}
+	c.inboundDelays[1] = minSlowDelay * 5 / 4
+	c.runLoadUntil(time.Second, "a lasting delay to make node 1 slow", c.nodes[0].IsSlow)
+}
+
 func TestSlowFollowerGetsFewBatchesAndStaysCurrent(t *testing.T) {
 	c := newReliefCluster(t, base.MaxClusterVersion)
 	c.inboundDelays[1] = 50 * time.Millisecond

@@ -113,6 +113,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [What healthy means, and where bytes go](health-and-placement.md)
 - [Leaderships by load](leaders-by-load.md)
 - [Placement by load](placement-by-load.md)
+- [Relief of a slow node](relief.md)
 
 ## Overload and memory
 

@@ -1,6 +1,6 @@
 # Leaderships by load
 
-[Placement by load](placement-by-load.md) has since replaced the flag for hot shards.
+[Placement by load](placement-by-load.md) has since replaced the flag for hot shards, and [relief](relief.md) the one for nodes.
 
 ## Problem
 

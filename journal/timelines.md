@@ -47,6 +47,8 @@ group reads the register and the fence every 2 s, also in a whole cluster.
   the branch reused that ([bug 3040](bugs/3040-acceptance-reused-an-inferred-observation.md)).
 - It then observed the head once while it waited for silent nodes, and again afterwards, and used only the second result. A copy superseded
   an original that had stopped in between. A coordinator that was seen running now revokes the acceptance at once.
+- Deleting all handling of later nodes let those that were running acknowledge writes for 13 s after the acceptance, against about 2 s before. Later nodes that
+  call a rolled-back majority are therefore still told to exit at once. The timeline covers all others.
 - A node that refuses an unknown timeline could call back, so that a superseded survivor without a repository learns of its state. That would let a copy that was accepted
   during an outage of the repository stop its running original, so it does not.
 - The model of the register was written beside the code, not before it. Two of its first mutants passed. A branch need not copy the chain to its own repository for safety, and

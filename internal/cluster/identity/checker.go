@@ -47,6 +47,7 @@ type checker struct {
 	ownAnswer atomic.Uint32
 	// copiedSequences holds what the log had seen of other nodes when it became a declared copy.
 	copiedSequences atomic.Pointer[map[base.NodeID]uint64]
+	laterNodes      laterNodeTable
 	laterWitnesses  laterWitnessTable
 	replacedTails   replacedTailSet
 	// requirementMutex serializes requireEntries.
@@ -239,7 +240,7 @@ func (c *checker) admitProcess(ctx context.Context) error {
 		if err := c.timelines.StoreAcceptance(givenUpNodes, !c.start.isRecordRead[c.GetID()]); err != nil {
 			return err
 		}
-		c.Transport.RecheckPeers()
+		c.stopLaterNodes(ctx)
 	}
 	if c.start.isCopy || c.start.isBehind || c.isAcceptedInAdvance {
 		c.HasCopiedDisk.Store(true)

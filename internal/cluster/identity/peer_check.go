@@ -18,10 +18,12 @@ func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error
 		return nil
 	}
 	isRevoked := slices.Contains(current.RevokedCertificates, system.ComputeCertificateID(certificate))
+	if node > current.LastNodeID {
+		if err := g.checker.checkLaterNode(node); err != nil {
+			return err
+		}
+	}
 	switch {
-	case node > current.LastNodeID && g.AreShardsSuspended.Load():
-		// It would take the topology of the accepted disks for its own, and rejoin, before a timeline has superseded it.
-		return fmt.Errorf("node %d may have joined after the state of this accepted disk, whose last node id is %d", node, current.LastNodeID)
 	case slices.Contains(current.LostNodes, node):
 		return fmt.Errorf("%w: %w", newExclusionError(node), system.ErrLost)
 	case isRevoked && slices.Contains(current.RemovedNodes, node):

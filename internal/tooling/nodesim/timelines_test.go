@@ -233,8 +233,18 @@ func TestTimelineServesOnlyAfterTheLeasesOfItsPredecessor(t *testing.T) {
 		s.separate(later...)
 		rollBack()
 		s.write("later", later...)
+		// They cannot read the new head, so only the end of their leases stops them.
+		var once sync.Once
+		var repair func()
+		s.store.AddFault(device.StoreFault{Selects: func(string) bool { return true }, OnCommit: func(_, name string) {
+			if strings.Contains(name, "/timelines/") {
+				once.Do(func() { repair = s.failRepository(later...) })
+			}
+		}})
 		s.accept(accepted...)
 		s.expectValue("first", accepted...)
+		s.expectRefusal(later...)
+		repair()
 		s.expectSupersession(later...)
 	})
 }
@@ -268,8 +278,14 @@ func TestTimelineSupersedesRunningNodesThatJoinedAfterTheCopies(t *testing.T) {
 		}
 		time.Sleep(recordDelay) // The later nodes connect to the waiting ones.
 		s.accept(s.nodes...)
-		s.expectValue("first", s.nodes...)
+		time.Sleep(witness.ObservationDuration / 2)
+		for _, m := range later {
+			if p, _ := m.getProcess(); p != nil {
+				s.require(fmt.Errorf("%s runs, expected it to exit before the timeline starts", m.host))
+			}
+		}
 		s.expectSupersession(later...)
+		s.expectValue("first", s.nodes...)
 	})
 }
 

@@ -75,3 +75,20 @@ The new coordinator addresses such a cluster without relays, apart from detours 
 ## The question for separate machines
 
 One machine has too few late leaders under real load. So, before 500 machines depend on it: **on 48 servers at 2,000 transfers a second each, with two slow ones, do the changes above raise the share of complete attempts from 64% to 90%?**
+
+They do. One run each, with 30 checked snapshots for each load:
+
+| Build | Transfers/s for each server | Attempts that completed | Request to COMPLETE, median | Aborts for a read that could not be repeated |
+|---|---|---|---|---|
+| Stand-ins and hand-overs | 2,000, two slow servers | 30 of 47 | 3.1 s | 16 |
+| With the wait for such leaders, reads matched by key, and retries after 50 ms | The same | 30 of 32 | 0.87 s | 2 |
+| The same | 1,250 | 30 of 31 | 0.55 s | 1 |
+
+The second run had four S3 servers in place of two, so the times do not compare. All three remaining aborts had waited for 25 to 32 ms, which was the limit with a short hold timeout.
+An attempt with an awaited leader therefore now takes the longest timeout, and waits for 50 ms.
+
+## Open
+
+- A leader whose *input* lags by 70 ms or more, without a pause, holds only for the grace period, and CUT reaches it as long after ACQUIRE as the coordinator took. So it aborts any attempt whose ACQUIRE takes over 10 ms, until its leaderships leave.
+  A longer hold would break the window.
+- Tags alone make a small cluster's cut almost consistent, because they spread within milliseconds. The simulator found no violation in 40 seeds when the gate opened right after the pin, so the package's own tests kill that mutant.

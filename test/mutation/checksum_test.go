@@ -17,7 +17,7 @@ func init() {
 		expectedFailures[m.name] = "the transaction checksum"
 	}
 	mutants = append(append(mutants, simulated...),
-		mutant{"state pin until the last sum", barrier + "member.go", "if len(poll.Leaders) == 0 {", "if n.sum != nil {", barrierTests},
+		mutant{"state pin until the last sum", barrier + "member_export.go", "if len(poll.Leaders) == 0 {", "if n.sum != nil {", barrierTests},
 		mutant{"query for the grants of a staged record", record + "cut_checksum.go", "return !vote.IsGranted", "return false",
 			[]string{"./internal/repository/contents", "-run", "TransactionChecksum"}},
 		mutant{"term of a reverted part", kv + "redo.go", "m.records.uncountPart(key)", "", []string{"./internal/shard/kv", "-run", "RedoCounts"}},

@@ -32,14 +32,14 @@ type cutState struct {
 
 func (c *Coordinator) startAcquire(now time.Duration) {
 	c.window = planWindow(now, c.plan.HoldTimeout, c.slowestRoundTrip)
-	c.window.HoldTimeout = min(c.window.HoldTimeout, c.holdAllowance)
-	c.confirmations, c.pins, c.deadline = newCoverage(now, c.probe.replicaSets), make([]claim, len(c.claims)), now+c.window.HoldTimeout
 	for _, member := range c.members {
 		c.status.MemberCount += min(len(member.reported), 1)
 		if len(member.reported) > 0 && member.needsOwnConfirmation {
-			c.awaitedLeaders = append(c.awaitedLeaders, member.node)
+			c.awaitedLeaders, c.window.HoldTimeout = append(c.awaitedLeaders, member.node), getLongestHoldTimeout(c.plan.HoldTimeout)
 		}
 	}
+	c.window.HoldTimeout = min(c.window.HoldTimeout, c.holdAllowance)
+	c.confirmations, c.pins, c.deadline = newCoverage(now, c.probe.replicaSets), make([]claim, len(c.claims)), now+c.window.HoldTimeout
 	c.startPhase(now, PhaseAcquire)
 	c.sendRequest(Message{Kind: KindAcquire, Generation: c.plan.Generation, Window: c.window}, assignClockOffset)
 }

@@ -1,6 +1,8 @@
 package barrier
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +15,7 @@ const (
 	discoveryInterval = 100 * time.Millisecond
 	minProbeInterval  = 20 * time.Millisecond
 	// A probe must take at most three quarters of the hold timeout. After slowProbeDelay, that is the longest hold timeout.
-	// After anyProbeDelay there is no limit, because the cause is then the load, and the holds will remove much of that.
+	// After anyProbeDelay there is no limit if different nodes have been slow. The cause is then the load, and the holds will remove much of that.
 	slowProbeDelay = 150 * time.Millisecond
 	anyProbeDelay  = 500 * time.Millisecond
 	// maxHoldWait bounds the wait for the members' budgets, which another attempt can use up again.
@@ -39,13 +41,16 @@ type prepareState struct {
 	firstProbeTime time.Duration
 	// slowestRoundTrip is that of the probes.
 	slowestRoundTrip time.Duration
+	// probeDelays has the longest probe that each leader has delayed beyond the first limit.
+	probeDelays map[base.NodeID]time.Duration
 	// hasTimelyAnswer is set once another node has answered the first round or a probe within the first limit.
 	hasTimelyAnswer bool
 }
 
 func (c *Coordinator) startPrepare(now time.Duration) {
 	c.startPhase(now, PhasePrepare)
-	c.prepareState = prepareState{claims: make([]claim, c.plan.ShardCount), memberships: make([]Membership, c.plan.ShardCount), holdTime: now, holdAllowance: MaxHoldTimeout}
+	c.prepareState = prepareState{claims: make([]claim, c.plan.ShardCount), memberships: make([]Membership, c.plan.ShardCount), holdTime: now, holdAllowance: MaxHoldTimeout,
+		probeDelays: map[base.NodeID]time.Duration{}}
 	c.branches = planBranches(c.plan.Candidates, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
 	c.sendPrepare(now)
 }
@@ -53,7 +58,11 @@ func (c *Coordinator) startPrepare(now time.Duration) {
 // startRound repeats the discovery after a probe that left a shard uncovered, because its leader may have changed.
 func (c *Coordinator) startRound(now time.Duration) {
 	mayRediscover := c.probe == nil || !c.plan.Attempt.IsLegacy
-	switch hasProbeFailed := !c.isDiscovering && !c.probe.isComplete(); {
+	hasProbeFailed := !c.isDiscovering && !c.probe.isComplete()
+	if hasProbeFailed {
+		c.recordProbeDelay(now)
+	}
+	switch {
 	case now >= c.holdTime+prepareTimeout:
 		c.abort(c.explainPrepareTimeout())
 	case mayRediscover && (c.claimedShardCount < len(c.claims) || hasProbeFailed):
@@ -191,7 +200,7 @@ func (c *Coordinator) getRoundTripLimit(now time.Duration) time.Duration {
 	switch elapsed := now - max(c.firstProbeTime, c.holdTime); {
 	case elapsed < slowProbeDelay:
 		return c.getFirstRoundTripLimit()
-	case elapsed < anyProbeDelay:
+	case elapsed < anyProbeDelay || len(c.probeDelays) < 2 || !c.hasTimelyAnswer:
 		return getLongestHoldTimeout(c.plan.HoldTimeout) * 3 / 4
 	default:
 		return probeTimeout
@@ -202,6 +211,9 @@ func (c *Coordinator) getRoundTripLimit(now time.Duration) time.Duration {
 func (c *Coordinator) finishProbe(now time.Duration) {
 	roundTrip := now - c.probe.startTime
 	c.slowestRoundTrip = max(c.slowestRoundTrip, roundTrip)
+	if roundTrip > c.getFirstRoundTripLimit() {
+		c.recordProbeDelay(now)
+	}
 	if roundTrip > c.getRoundTripLimit(now) || now < c.holdTime || c.claimedShardCount < len(c.claims) {
 		c.deadline = max(c.probe.startTime+minProbeInterval, now, c.holdTime)
 		return
@@ -210,16 +222,28 @@ func (c *Coordinator) finishProbe(now time.Duration) {
 	c.startAcquire(now)
 }
 
-// summarizePrepare lists a former leader first if the discovery has waited for its successor.
+func (c *Coordinator) recordProbeDelay(now time.Duration) {
+	leader := c.probe.findUncovered(c.getFirstRoundTripLimit()).leader
+	c.probeDelays[leader] = max(c.probeDelays[leader], now-c.probe.startTime)
+}
+
+// summarizePrepare also lists the leaders that have delayed a probe, and a former leader whose successor the discovery has waited for.
 func (c *Coordinator) summarizePrepare() {
 	timing := c.getPhaseTiming()
 	timing.summarize(c.reportTimes)
-	if discoveryDuration := c.firstProbeTime - timing.StartTime; discoveryDuration > discoveryInterval {
-		if index := slices.IndexFunc(c.plan.KnownLeaders, c.isSilent); index >= 0 {
-			timing.Slowest = slices.Insert(timing.Slowest, 0, Measurement{Node: c.plan.KnownLeaders[index], Duration: discoveryDuration})
-			timing.Slowest = timing.Slowest[:min(len(timing.Slowest), maxSlowestCount)]
-		}
+	delays := maps.Clone(c.probeDelays)
+	if index := slices.IndexFunc(c.plan.KnownLeaders, c.isSilent); index >= 0 && c.round > 2 {
+		delays[c.plan.KnownLeaders[index]] = c.firstProbeTime - timing.StartTime
 	}
+	for _, report := range timing.Slowest {
+		delays[report.Node] = max(delays[report.Node], report.Duration)
+	}
+	timing.Slowest = nil
+	for _, node := range slices.Sorted(maps.Keys(delays)) {
+		timing.Slowest = append(timing.Slowest, Measurement{Node: node, Duration: delays[node]})
+	}
+	slices.SortStableFunc(timing.Slowest, func(a, b Measurement) int { return cmp.Compare(b.Duration, a.Duration) })
+	timing.Slowest = timing.Slowest[:min(len(timing.Slowest), maxSlowestCount)]
 }
 
 func (c *Coordinator) isSilent(node base.NodeID) bool {

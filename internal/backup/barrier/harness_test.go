@@ -204,6 +204,10 @@ func (c *testCluster) runAttempt() *Status {
 	startTime := c.now
 	c.startAttempt()
 	c.runFor(2 * time.Minute)
+	maxHold := DefaultHoldTimeout
+	if c.coordinator.slowestRoundTrip > DefaultHoldTimeout/4 || len(c.coordinator.awaitedLeaders) > 0 {
+		maxHold = 2 * DefaultHoldTimeout
+	}
 	if !c.coordinator.IsDone() {
 		c.t.Fatalf("the attempt is still in %s", c.coordinator.GetStatus().GetPhase())
 	}
@@ -215,8 +219,8 @@ func (c *testCluster) runAttempt() *Status {
 			c.t.Errorf("server %d has a state pin, expected none", server.id)
 		}
 		for _, hold := range server.holds {
-			if duration := hold.endTime - max(hold.startTime, min(server.frozenUntil, hold.endTime)); duration > c.coordinator.window.HoldTimeout && hold.startTime >= startTime {
-				c.t.Errorf("server %d held writes for %v while it ran, expected at most %v", server.id, duration, c.coordinator.window.HoldTimeout)
+			if duration := hold.endTime - max(hold.startTime, min(server.frozenUntil, hold.endTime)); duration > maxHold && hold.startTime >= startTime {
+				c.t.Errorf("server %d held writes for %v while it ran, expected at most %v", server.id, duration, maxHold)
 			}
 		}
 	}

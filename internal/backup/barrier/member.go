@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -38,7 +39,7 @@ func (n *Node) prepare(now time.Duration, request *Message) {
 
 func (n *Node) describeReadiness(now time.Duration, kind Kind) Message {
 	delay, allowance := n.budget.planHold(now, n.configuredTimeout)
-	return Message{Kind: kind, Round: n.round, Time: now, HoldDelay: delay, HoldAllowance: allowance, NeedsOwnConfirmation: n.ownConfirmationCount > 0}
+	return Message{Kind: kind, Round: n.round, Time: now, HoldDelay: delay, HoldAllowance: allowance, NeedsOwnConfirmation: n.expectsStaleReads()}
 }
 
 // OnLeadershipsListed answers ListLeaderships.
@@ -190,11 +191,15 @@ func (n *Node) startValidation(now time.Duration) {
 }
 
 // OnStaleReads reports that a read which began before the last pin did not show the pinned state, whether or not the
-// member was late. Its clients will probably cause that again, so the next attempts wait for its own confirmation.
+// member was late. If its clients keep causing that, later attempts wait for its own confirmation.
 func (n *Node) OnStaleReads(time.Duration) []Action {
-	const attemptCount = 32
-	n.ownConfirmationCount = 1 + attemptCount
+	n.staleReadHistory |= 1
 	return nil
+}
+
+// expectsStaleReads ignores a single earlier case, because waiting for this member lengthens the holds of all.
+func (n *Node) expectsStaleReads() bool {
+	return n.staleReadHistory&0b10 != 0 || bits.OnesCount16(n.staleReadHistory) > 1
 }
 
 // Validation is the result of Validate.

@@ -37,8 +37,8 @@ type Node struct {
 	// tag is the last one that was set, or nil.
 	tag   *Tag
 	clock coordinatorClock
-	// ownConfirmationCount is the number of attempts, including this one, in which CUT should wait for this node.
-	ownConfirmationCount int
+	// staleReadHistory has bit i set if the attempt i before this one had stale reads.
+	staleReadHistory uint16
 	// budget is shared with the result of NewSibling.
 	budget  *holdBudget
 	relay   relay
@@ -139,7 +139,7 @@ func (n *Node) Receive(now time.Duration, from base.NodeID, message Message) []A
 func (n *Node) enterAttempt(now time.Duration, attempt AttemptID, generation base.Generation) bool {
 	if attempt.isAfter(n.attempt) {
 		n.endAttempt(0)
-		n.attempt, n.parents, n.ownConfirmationCount = attempt, nil, max(n.ownConfirmationCount-1, 0)
+		n.attempt, n.parents, n.staleReadHistory = attempt, nil, n.staleReadHistory<<1
 		n.refusal = newFailure(n.id, CauseMemberLost, "the member has restarted or has timed out of the attempt")
 		n.step, n.generation, n.deadline = stepPrepared, generation, now+prepareLease
 	}

@@ -128,12 +128,57 @@ func TestPinOfASuccessorReplacesThatOfTheReportedLeader(t *testing.T) {
 	}
 }
 
+func TestPinOfADeposedLeaderDoesNotCountBesideItsSuccessor(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.onFirst(KindProbe, leafID, func() { c.electLeader(5, base.ShardID(leafID), true) })
+	if status := c.runAttempt(); status.Failure == nil && c.coordinator.ListPieces()[leafID-1].Descriptor[0] != 5 {
+		t.Errorf("piece = %+v, expected an abort or that of server 5", c.coordinator.ListPieces()[leafID-1])
+	}
+}
+
+func TestMemberThatPinsAgainAfterARestartDoesNotExport(t *testing.T) {
+	c := newReplicatedCluster(t, 3, 3)
+	c.intercept = func(_ base.NodeID, send Send) time.Duration {
+		if send.Message.Kind != KindExport {
+			return 0
+		}
+		if send.To == 2 && send.Message.Assignments[0].Incarnation == c.getServer(2).node.incarnation {
+			c.getServer(2).start()
+			c.getServer(3).sendBatch(c.getServer(2))
+		}
+		return 50 * time.Millisecond
+	}
+	c.expectFailure(PhaseExport, CauseMemberLost, 2)
+}
+
+func TestMemberRefusesAHoldThatItsBudgetLacks(t *testing.T) {
+	runBothProtocols(t, func(t *testing.T) {
+		c := newTestCluster(t, 2)
+		server, kind, phase := c.getServer(2), KindAcquire, PhaseAcquire
+		if c.plan.Attempt.IsLegacy {
+			kind, phase = KindProbe, PhasePrepare
+		}
+		c.onFirst(kind, 2, func() { server.node.budget.addHold(server.GetMonotonicTime(), 0) })
+		if c.expectFailure(phase, CauseHoldRate, 2); len(server.holds) != 0 {
+			t.Errorf("holds = %v, expected none", server.holds)
+		}
+	})
+}
+
+func TestGateOfAnotherAttemptIsRefused(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.getServer(2).gateError = ErrGateInUse
+	c.expectFailure(PhaseAcquire, CauseHoldRate, 2)
+}
+
 func TestShardThatIsNotServedAtTheHoldIsRefused(t *testing.T) {
 	runBothProtocols(t, func(t *testing.T) {
 		c := newTestCluster(t, 3)
 		c.onFirst(KindProbe, 3, func() { delete(c.getServer(3).terms, 3) })
-		if failure := c.runAttempt().Failure; failure == nil || failure.Node != 3 {
-			t.Errorf("failure = %v, expected one that names node 3", failure)
+		if c.plan.Attempt.IsLegacy {
+			c.expectFailure(PhaseAcquire, CauseLeadershipChanged, 3)
+		} else {
+			c.expectFailure(PhaseCut, CauseSlowMember, 3)
 		}
 	})
 }
@@ -192,7 +237,7 @@ func TestSuccessfulPrepareNamesTheNodeThatDelayedIt(t *testing.T) {
 		for name, scenario := range map[string]struct {
 			kind            Kind
 			losesLeadership bool
-		}{"late report": {KindPrepare, false}, "election": {KindPrepare, true}} {
+		}{"late report": {KindPrepare, false}, "late probe": {KindProbe, false}, "election": {KindPrepare, true}} {
 			t.Run(fmt.Sprintf("node %d, %s", frozenNode, name), func(t *testing.T) {
 				c := newTestCluster(t, treeServerCount)
 				freezeDuration := 250 * time.Millisecond
@@ -220,12 +265,12 @@ func TestFrozenCoordinatorBlamesItself(t *testing.T) {
 	})
 }
 
-func TestSlowNodeWithoutFollowersIsNamed(t *testing.T) {
+func TestSlowNodeWithoutFollowersStopsTheAttemptBeforeAnyHold(t *testing.T) {
 	for _, faultedNode := range []base.NodeID{1, relayID, leafID} {
 		c := newTestCluster(t, treeServerCount)
 		c.intercept = func(from base.NodeID, send Send) time.Duration {
 			if from == faultedNode && send.To != faultedNode {
-				return 250 * time.Millisecond
+				return 61 * time.Millisecond
 			}
 			return 0
 		}
@@ -345,8 +390,10 @@ func TestRestartedMemberDoesNotRejoinFromDuplicates(t *testing.T) {
 				}
 			}
 		})
-		if failure := c.runAttempt().Failure; failure == nil || failure.Node != 2 {
-			t.Errorf("failure = %v, expected one that names node 2", failure)
+		if c.plan.Attempt.IsLegacy {
+			c.expectFailure(PhaseCut, CauseMemberLost, 2)
+		} else { // The second pin has no confirmation.
+			c.expectFailure(PhaseCut, CauseSlowMember, 2)
 		}
 	})
 }
@@ -426,7 +473,7 @@ func TestSlowCoordinatorWithOneOtherLeaderBlamesItself(t *testing.T) {
 	delete(c.getServer(3).terms, 3)
 	c.intercept = func(from base.NodeID, send Send) time.Duration {
 		if from == 1 && send.To != 1 {
-			return 250 * time.Millisecond
+			return 61 * time.Millisecond
 		}
 		return 0
 	}

@@ -29,7 +29,10 @@ type testServer struct {
 	frozenUntil           time.Duration
 	timerTime             time.Duration
 	// onPin, unless nil, runs within the pin and gives its error.
-	onPin         func() error
+	onPin     func() error
+	gateError error
+	// earliestTime is that of the last CloseAndPin.
+	earliestTime  time.Duration
 	hasStaleReads bool
 	// export replaces the default export, which succeeds at once.
 	export func(Export)
@@ -100,6 +103,10 @@ func (h testHold) Release() {
 }
 
 func (s *testServer) CloseGate(action CloseAndPin) (Hold, error) {
+	if s.gateError != nil {
+		return nil, s.gateError
+	}
+	s.earliestTime = action.EarliestTime - s.getClockOffset()
 	s.holds = append(s.holds, pastHold{s.cluster.now, Never})
 	hold := testHold{s, len(s.holds)}
 	if !s.cluster.lacksGateTimers {

@@ -30,6 +30,9 @@ func TestFollowersStandInForALateLeader(t *testing.T) {
 		if cutTime := status.Phases[2].StartTime; status.LateLeaderCount != 1 || c.getServer(lateID).holds[0].startTime <= cutTime {
 			t.Errorf("freeze of %v: late leader count = %d, holds = %v, expected one leader that pins after %v", duration, status.LateLeaderCount, c.getServer(lateID).holds, cutTime)
 		}
+		if earliestTime, startTime := c.getServer(lateID).earliestTime, status.Phases[1].StartTime; earliestTime > startTime || duration > time.Second/2 && earliestTime < -2*time.Second {
+			t.Errorf("freeze of %v: the cut clocks end at %v, expected shortly before ACQUIRE at %v", duration, earliestTime, startTime)
+		}
 		if status.LongestHold.Duration > 15*linkDelay {
 			t.Errorf("freeze of %v: longest hold = %+v, expected no wait for the late leader", duration, status.LongestHold)
 		}
@@ -158,7 +161,7 @@ func TestLeaderWithStaleReadsIsAwaitedForMostOfTheHold(t *testing.T) {
 	}
 	before := countLateLeaders(15 * time.Millisecond)
 	c.getServer(lateID).handle(c.getServer(lateID).node.OnStaleReads)
-	if short, long := countLateLeaders(15*time.Millisecond), countLateLeaders(100*time.Millisecond); before != 1 || short != 0 || long != 1 {
+	if short, long := countLateLeaders(40*time.Millisecond), countLateLeaders(100*time.Millisecond); before != 1 || short != 0 || long != 1 {
 		t.Errorf("late leader counts = %d before the stale reads, then %d and %d, expected 1, 0 and 1", before, short, long)
 	}
 }

@@ -63,7 +63,7 @@ type Member struct {
 func newMember(node *system.Node) *Member {
 	m := &Member{Node: node, prober: health.NewProber(node), statusSections: make(map[string]StatusSection)}
 	node.ChooseRelay, node.TrackLink = m.prober.FindRelay, m.prober.TrackLink
-	m.timelines = timeline.NewKeeper(node)
+	m.timelines = timeline.NewKeeper(node, lease.ReformedFenceDuration)
 	m.guard = identity.NewGuard(node, m.timelines)
 	m.joiner = membership.NewJoiner(node, m.prober)
 	m.joiner.VerifyAddress = m.guard.VerifyAddress

@@ -24,6 +24,9 @@ func (r *Repository) getRegisters(series string) witness.Store {
 // FindRegister returns an entry whose ClusterID, Repository, Register and Scope are those of the writer of series.
 func (r *Repository) FindRegister(ctx context.Context, series string) (witness.Timeline, error) {
 	start, err := r.withoutSignatureChecks().readSeriesStart(ctx, series)
+	if start.Register == "" && start.Timeline == "" && start.Scope != nil {
+		start.Register = witness.GetLegacyRegister(*start.Scope) // Only release 0.3 leaves a scope without a branch or a register.
+	}
 	return witness.Timeline{ClusterID: GetClusterID(series), Repository: r.location, Register: start.Register, Scope: *cmp.Or(start.Scope, new(int64))}, ignoreError(err, ErrNotFound)
 }
 

@@ -121,7 +121,7 @@ func TestHandshakeRefusesEveryCallOfAnotherTimeline(t *testing.T) {
 			}
 		}
 		_, err := membership.Describe(t.Context(), caller.Transport, callee.address)
-		isSuperseded, restarted := errors.Is(caller.CheckRefusal(err), system.ErrLost), timeline.NewKeeper(caller.Node)
+		isSuperseded, restarted := errors.Is(caller.CheckRefusal(err), system.ErrLost), timeline.NewKeeper(caller.Node, 0)
 		requireNoError(t, restarted.LoadState())
 		if isStored := restarted.GetSupersession() != nil; isStored != isSuperseded {
 			t.Errorf("%+v: a restart finds the supersession: %t, expected %t", test, isStored, isSuperseded)
@@ -132,4 +132,4 @@ func TestHandshakeRefusesEveryCallOfAnotherTimeline(t *testing.T) {
 	}
 }
 
-func newTestGuard(node *system.Node) *Guard { return NewGuard(node, timeline.NewKeeper(node)) }
+func newTestGuard(node *system.Node) *Guard { return NewGuard(node, timeline.NewKeeper(node, 0)) }

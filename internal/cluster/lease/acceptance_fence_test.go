@@ -33,7 +33,7 @@ func startHolders(t *testing.T, current *topology.Topology) map[base.NodeID]*Hol
 		node.Transport.SetIdentity(current.ClusterID, listed.ID)
 		t.Cleanup(func() { node.Stop(); _ = node.Transport.Close() })
 		health.Listen(node, func() *health.Monitor { return nil })
-		holders[listed.ID] = NewHolder(node, health.NewProber(node), timeline.NewKeeper(node))
+		holders[listed.ID] = NewHolder(node, health.NewProber(node), timeline.NewKeeper(node, 0))
 	}
 	return holders
 }

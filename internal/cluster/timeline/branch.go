@@ -32,7 +32,15 @@ type Observation struct {
 
 // ObserveHead finds the head of the register of current, and observes its incarnation. With an error it returns the last head that it has found.
 func (k *Keeper) ObserveHead(ctx context.Context, current *topology.Topology) (Observation, error) {
-	store := k.Witness.GetStore(current)
+	return observeHead(ctx, k.Witness.GetStore(current))
+}
+
+// isOriginal reports whether the running coordinator has the cluster id and the node id of one of nodes, which are then its copies.
+func (o Observation) isOriginal(current *topology.Topology, nodes []base.NodeID) bool {
+	return o.Chain.GetHead().ClusterID == current.ClusterID && slices.Contains(nodes, o.Incarnation.Coordinator)
+}
+
+func observeHead(ctx context.Context, store witness.Store) (Observation, error) {
 	head, err := store.FindHead(ctx)
 	for err == nil {
 		observed := Observation{Head: head}
@@ -73,8 +81,8 @@ func (k *Keeper) handlePrepare(_ context.Context, proposed proposal) (struct{}, 
 // Branch is a timeline that its members have prepared, and that no topology has yet.
 type Branch struct {
 	chain witness.Chain
-	// isAppended is set if the head is superseded, so that its leases are about to end.
-	isAppended bool
+	// needsWait is set while the superseded head may have leases.
+	needsWait bool
 }
 
 // prepareBranch returns once each of members has stored a new timeline, which continues current and follows chain.
@@ -97,8 +105,10 @@ func (k *Keeper) prepareBranch(ctx context.Context, current *topology.Topology, 
 }
 
 // StartBranch prepares a timeline on members, and appends it after head, whose incarnation the caller has observed. With
-// ignoresRepository it also succeeds if the repository fails. The coordinator then appends it later.
-func (k *Keeper) StartBranch(ctx context.Context, current *topology.Topology, head witness.Head, members []base.NodeID, cause witness.Cause, ignoresRepository bool) (Branch, error) {
+// ignoresRepository it also succeeds if the repository fails. The coordinator then appends it later. It also supersedes legacySuccessors.
+func (k *Keeper) StartBranch(ctx context.Context, current *topology.Topology, head witness.Head, members []base.NodeID, cause witness.Cause, ignoresRepository bool,
+	legacySuccessors ...witness.Store,
+) (Branch, error) {
 	branch, err := k.prepareBranch(ctx, current, head.Chain, "", members, cause)
 	if err != nil || current.RepositoryURL == "" {
 		return branch, err
@@ -112,14 +122,22 @@ func (k *Keeper) StartBranch(ctx context.Context, current *topology.Topology, he
 	if _, err = store.PublishChain(ctx, branch.chain); err == nil {
 		err = store.WriteLegacyFence(ctx, branch.chain)
 	}
+	branch.needsWait = headErr == nil || err == nil
+	for _, successor := range legacySuccessors {
+		err = cmp.Or(err, supersedeLegacySuccessor(ctx, successor, branch.chain.GetHead()))
+	}
 	if errors.Is(err, witness.ErrHeadChanged) || err != nil && !ignoresRepository {
 		return branch, &RepositoryError{err}
 	}
 	if err := cmp.Or(headErr, err); err != nil {
 		k.Logger.Warn("the repository has not recorded the new timeline, so absent nodes that run can serve their own data", "error", err)
 	}
-	branch.isAppended = headErr == nil || err == nil
-	return branch, fault.Inject("timeline.appended")
+	if branch.needsWait && !current.ClusterVersion.Supports(base.FeatureTimelines) {
+		// A node of release 0.3.1 would not obey a wait in the topology, and as the coordinator would never end it.
+		branch.needsWait = false
+		return branch, syncutil.Sleep(ctx, k.leaseTimeout)
+	}
+	return branch, nil
 }
 
 // RepositoryError is a failure of StartBranch to append.
@@ -135,7 +153,7 @@ func (e *RepositoryError) Unwrap() error { return e.error }
 func (b Branch) EditTopology(editor *topology.Editor) {
 	editor.SetDocument(topology.TimelineKey, []byte(b.chain.GetHead().ID))
 	editor.SetDocument(topology.TimelineChainKey, b.chain.Encode())
-	if b.isAppended {
+	if b.needsWait {
 		editor.SetDocument(topology.TimelineWaitKey, []byte{1})
 	}
 	// Fences compare topology versions, which only one timeline orders.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/cluster/system"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -41,6 +42,8 @@ type storedState struct {
 // Keeper holds the storedState of one node, and applies the rules to it. It is safe for concurrent use.
 type Keeper struct {
 	*system.Node
+	// leaseTimeout is the time after an append in which the leases of the former head end.
+	leaseTimeout time.Duration
 	// mutex serializes updateState. Readers do not wait for a stalled disk.
 	mutex  sync.Mutex
 	stored atomic.Pointer[storedState]
@@ -49,8 +52,8 @@ type Keeper struct {
 }
 
 // NewKeeper returns a Keeper without a state, and makes node enter only the timelines that it has prepared.
-func NewKeeper(node *system.Node) *Keeper {
-	k := &Keeper{Node: node}
+func NewKeeper(node *system.Node, leaseTimeout time.Duration) *Keeper {
+	k := &Keeper{Node: node, leaseTimeout: leaseTimeout}
 	k.stored.Store(&storedState{})
 	node.CheckAdoption = k.checkAdoption
 	return k

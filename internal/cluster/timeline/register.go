@@ -52,7 +52,7 @@ func (t *Term) yieldToRunningHead(ctx context.Context, current *topology.Topolog
 	switch {
 	case err != nil || !isRunning:
 		return false, err
-	case slices.Contains(listNodes(current, false), newest.Coordinator):
+	case head.ClusterID == current.ClusterID && slices.Contains(listNodes(current, false), newest.Coordinator):
 		t.keeper.warnOfOriginal()
 		return true, t.coordinator.Update(system.Update{Puts: []system.Put{NewCloneDocument(t.keeper.GetTopology())}})
 	}

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,6 +122,16 @@ func (t *Term) branch(ctx context.Context, ignoresRepository bool) error {
 	k := t.keeper
 	members, observed, err := k.waitForMembersAndHead(ctx)
 	current := k.GetTopology()
+	var successors []witness.Store
+	if !observed.IsRunning && (err == nil || ignoresRepository) {
+		var running Observation
+		var legacyErr error
+		if successors, running, legacyErr = k.observeLegacySuccessors(ctx, current, members); running.IsRunning {
+			observed, err = running, nil
+		} else {
+			err = cmp.Or(err, legacyErr)
+		}
+	}
 	var branch Branch
 	switch {
 	case ctx.Err() != nil:
@@ -128,8 +139,8 @@ func (t *Term) branch(ctx context.Context, ignoresRepository bool) error {
 	case err != nil && !ignoresRepository && !errors.Is(err, witness.ErrNoRepository):
 		err = &RepositoryError{err}
 	case !observed.IsRunning:
-		branch, err = k.StartBranch(ctx, current, observed.Head, members, witness.CauseAcceptance, ignoresRepository)
-	case slices.Contains(members, observed.Incarnation.Coordinator):
+		branch, err = k.StartBranch(ctx, current, observed.Head, members, witness.CauseAcceptance, ignoresRepository, successors...)
+	case observed.isOriginal(current, members):
 		k.warnOfOriginal()
 		chain := newCloneChain(current)
 		branch, err = k.prepareBranch(ctx, current, chain, chain.GetHead().Register, members, witness.CauseAcceptance)
@@ -179,7 +190,7 @@ func (k *Keeper) waitForMembersAndHead(ctx context.Context) (members []base.Node
 		current := k.GetTopology()
 		_, isFinal := all.askNodes(ctx, listNodes(current, false), surveyRequest{})
 		members = slices.Sorted(maps.Keys(all.responses))
-		if isFinal || observed.IsRunning && !slices.Contains(members, observed.Incarnation.Coordinator) ||
+		if isFinal || observed.IsRunning && !observed.isOriginal(current, members) ||
 			syncutil.Sleep(ctx, max(system.RetryInterval, system.ComputeSpread(current))) != nil {
 			return members, observed, err
 		}

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +40,7 @@ func (c *Client) FindSource(ctx context.Context, start Timeline) (source Source,
 		source.Head = Head{chain, store} // The register that chain leads to is outdated.
 	}
 	head := source.Chain.GetHead()
-	if head.ID != head.ClusterID || head.Register != "" || slices.ContainsFunc(source.Chain, func(entry Timeline) bool { return entry.ID == head.ID && entry.Cause == CauseTakeOver }) {
+	if head.ID != head.ClusterID || head.Register != "" && head.Register != GetLegacyRegister(head.Scope) || slices.ContainsFunc(source.Chain, func(entry Timeline) bool { return entry.ID == head.ID && entry.Cause == CauseTakeOver }) {
 		return source, nil
 	}
 	var location string
@@ -53,19 +52,10 @@ func (c *Client) FindSource(ctx context.Context, start Timeline) (source Source,
 
 // listLegacyScopes reads the register in which release 0.3 records each scope and repository of a cluster after its first.
 func (s Store) listLegacyScopes(ctx context.Context) (scopes []Scope, lastLocation string, err error) {
-	type successor struct {
-		Repository      string `json:"repository"`
-		Scope           Scope  `json:"scope"`
-		TopologyVersion uint64 `json:"topology_version"`
-	}
-	var last entry[[]successor]
-	err = s.runSession(ctx, func(s session) (err error) {
-		last, err = readLastEntry[[]successor](s, "successors")
-		return cmp.Or(err, last.damage)
-	})
-	scopes, newest := []Scope{{}}, successor{Repository: s.location}
-	for _, stored := range last.contents {
-		scopes = append(scopes, stored.Scope)
+	successors, err := s.readLegacySuccessors(ctx)
+	scopes, newest := []Scope{{}}, legacySuccessor{Repository: s.location}
+	for _, stored := range successors {
+		scopes = append(scopes, stored.Scope.Scope)
 		if stored.TopologyVersion > newest.TopologyVersion {
 			newest = stored
 		}

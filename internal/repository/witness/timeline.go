@@ -39,7 +39,8 @@ type Timeline struct {
 	Cause      Cause           `json:"cause"`
 	// TimeMillis is the wall time of a branch, and 0 in other entries.
 	TimeMillis int64 `json:"time_millis,omitempty"`
-	// ClusterID, Repository and Register select the register that has the later entries. Register is empty, except after CauseClone.
+	// ClusterID, Repository and Register select the register that has the later entries. Register is empty, except after
+	// CauseClone, and as GetLegacyRegister says.
 	ClusterID  string `json:"cluster_id"`
 	Repository string `json:"repository"`
 	Register   string `json:"register,omitempty"`
@@ -91,7 +92,7 @@ func GetChain(current *topology.Topology) (chain Chain) {
 	}
 	switch {
 	case len(chain) == 0:
-		entry.Cause = CauseInit
+		entry.Cause, entry.Register = CauseInit, GetLegacyRegister(entry.Scope)
 	case head.Repository == entry.Repository && head.Scope == entry.Scope:
 		return chain
 	}

@@ -72,7 +72,7 @@ type Head struct {
 // FindHead reads the register of s, and follows it to other repositories and clusters. An outdated or damaged register counts
 // as the chain of the topology of s, or as that of a new cluster. With an error it returns the last head that it has found.
 func (s Store) FindHead(ctx context.Context) (Head, error) {
-	chain := Chain{{ID: s.clusterID, Cause: CauseInit, ClusterID: s.clusterID, Repository: s.location, Scope: s.scope.GetNumber()}}
+	chain := Chain{{ID: s.clusterID, Cause: CauseInit, ClusterID: s.clusterID, Repository: s.location, Register: s.chainRegister, Scope: s.scope.GetNumber()}}
 	if s.topology != nil {
 		chain = GetChain(s.topology)
 	}

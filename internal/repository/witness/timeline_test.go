@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -100,5 +102,18 @@ func TestForkStartsWithItsOwnTimeline(t *testing.T) {
 	original := newTimelineStore(t, GetChain(first.topology).WithEntry(newBranch(first, "recovered"))).topology
 	if chain := GetChain(original.ConvertToFork("fork")); len(chain) != 1 || chain[0].ID != "fork" || original.GetTimeline() != "recovered" {
 		t.Errorf("chain of the fork = %+v and timeline of the original = %s, expected only the fork's id, and recovered", chain, original.GetTimeline())
+	}
+}
+
+func TestLegacyScopeHasItsOwnRegister(t *testing.T) {
+	original := newTimelineStore(t, nil)
+	editor := original.topology.Edit()
+	scope, err := json.Marshal(Scope{}.NewSuccessor(time.Now()))
+	editor.SetDocument(ScopeKey, scope)
+	clone := original.client.GetStore(editor.Topology)
+	_, appendErr := mustFindHead(t, clone).AppendTimeline(t.Context(), newBranch(clone, "accepted"))
+	mustSucceed(t, errors.Join(err, appendErr))
+	if read, err := original.ReadChain(t.Context()); err != nil || read.Supersedes(GetChain(original.topology)) {
+		t.Errorf("chain of the original = %+v with error %v, expected it to keep its head", read, err)
 	}
 }

@@ -3,6 +3,7 @@
 package nodesim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ type script struct {
 type scriptOptions struct {
 	nodeCount      int
 	clusterVersion base.ClusterVersion
+	subnet         string
 }
 
 // runScript runs steps in a process of its own, on a cluster in which scriptKey is "first".
@@ -93,7 +95,7 @@ func describeCaller() string {
 }
 
 func (s *script) formCluster(options scriptOptions) {
-	s.site = &site{simulation: s.simulation, subnet: productionSubnet, nodeCount: max(options.nodeCount, replicationFactor), config: node.Config{
+	s.site = &site{simulation: s.simulation, subnet: cmp.Or(options.subnet, productionSubnet), nodeCount: max(options.nodeCount, replicationFactor), config: node.Config{
 		DataDirectory: dataDirectory, MemoryBytes: node.MinMemoryBytes, TransactionRetention: time.Hour, ScrubInterval: time.Hour,
 		Security: auth.Options{IsInsecure: true}, DeploymentName: "production", RebuildDelay: time.Hour, MaxClusterVersion: options.clusterVersion,
 	}}

@@ -3,6 +3,7 @@
 package nodesim
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster/lease"
 	"github.com/lirawell/stillpoint/internal/cluster/membership"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 	"github.com/lirawell/stillpoint/internal/server/node"
 	"github.com/lirawell/stillpoint/internal/tooling/nodesim/device"
@@ -424,5 +426,46 @@ func TestTimelineBeforeTheFinalizedUpgradeAlsoFencesTheEarlierRelease(t *testing
 		startServers(excluded...)
 		s.expectExclusion(excluded...)
 		s.write("finalized", survivor)
+	})
+}
+
+func TestTimelineBeforeTheFinalizedUpgradeFollowsAMoveOfTheEarlierRelease(t *testing.T) {
+	runScript(t, scriptOptions{clusterVersion: base.ClusterVersion(base.FeatureTimelines) - 1}, func(s *script) {
+		status, err := s.site.getStatus()
+		rollBack := s.copyDisks(s.nodes...)
+		s.moveRepository(secondRepository, s.nodes...)
+		time.Sleep(recordDelay)
+		rollForward := s.copyDisks(s.nodes...)
+		rollBack()
+		// Release 0.3.1 would have written this entry in place of the second object of the register.
+		prefix := fmt.Sprintf("witness/%s/registers/", status.ClusterID)
+		entry := fmt.Appendf(nil, "stillpoint register 2\n[{\"repository\":%q,\"scope\":{\"id\":\"\"},\"topology_version\":9}]\n\n", secondRepository)
+		objects, openErr := s.store.NewClient("").OpenDriver(s.ctx, repositoryPath, nil)
+		s.require(errors.Join(err, openErr))
+		_, err = objects.Delete(s.ctx, fmt.Sprintf("%stimelines/%012d", prefix, 2))
+		s.require(errors.Join(err, driver.WriteObject(s.ctx, objects, fmt.Sprintf("%ssuccessors/%012d", prefix, 1), fmt.Appendf(entry, "%x\n", sha256.Sum256(entry)))))
+		s.accept(s.nodes...)
+		s.expectValue("first", s.nodes...)
+		rollForward()
+		startServers(s.nodes...)
+		s.expectExclusion(s.nodes...)
+	})
+}
+
+// The other cluster has taken over, and its coordinator has the node id of an accepted node.
+func TestTimelineOfAnotherClusterRevokesAnAcceptance(t *testing.T) {
+	runScript(t, scriptOptions{}, func(s *script) {
+		store, source := s.openStore(s.nodes[0]), s.nodes
+		killServers(source)
+		other := &script{round: &round{simulation: new(*s.simulation)}}
+		other.formCluster(scriptOptions{subnet: copySubnet})
+		otherHead, otherErr := other.openStore(other.nodes[0]).FindHead(s.ctx)
+		head, err := store.FindHead(s.ctx)
+		s.require(errors.Join(otherErr, err))
+		_, err = head.AppendTimeline(s.ctx, otherHead.Chain.GetHead())
+		s.require(err)
+		s.accept(source...)
+		s.expectRefusal(source...)
+		s.expectReadiness(source[0], runningHeadMessage)
 	})
 }

@@ -12,6 +12,10 @@ It ran eleven commands one after another, and most of them use few cores:
 simulations and linters. The mutants run at a lower priority. The second has the tests on real processes, longest first, with one other suite beside them.
 No test, flag or timeout changed.
 
+**Result.** One run on 32 cores took 19 minutes: 547 s for the first phase, and 600 s for the second. It had more tests than the run of 33 minutes, and a warm build cache.
+The longest parts were the mutants (485 s), `shard/txn` with the race detector (472 s), `test/membership` (335 s), the isolated black-box check (328 s) and `test/formats` (298 s).
+That run had the first version of the new barrier, hand-overs and timelines, and six tests failed in it. It does not show whether the schedule changes the rate of intermittent failures.
+
 | Rejected option | Reason |
 |---|---|
 | Run the mutants at a low priority beside the real processes | The servers have background threads of a low priority too, and a barrier aborts on saturated cores. |

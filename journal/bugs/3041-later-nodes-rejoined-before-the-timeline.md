@@ -7,6 +7,7 @@
 **Cause.** The first coordinator on copies raises the topology version, 12.5 s before it starts the timeline. The later nodes polled that
 topology, which still had their timeline, and found themselves unlisted.
 
-**Fix.** An accepted disk refuses unassigned node ids until its shards resume.
+**Fix.** Until its shards resume, an accepted disk answers no poll of an unassigned node id, and refuses its connections beside a coordinator.
+A first fix refused them always, and so also the invitation that keeps `shard recover` from running on an outdated node (`TestRecoveryIsRefusedOnANodeThatLacksRunningMembers`).
 
 **Test.** `TestTimelineSupersedesRunningNodesThatJoinedAfterTheCopies`.

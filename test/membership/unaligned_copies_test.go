@@ -163,7 +163,19 @@ func TestLimitCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
 		}
 	}
 	waitForReport(t, u.Cluster)
-	testkit.ExpectFailure(t, u.NewClient().Exists(t.Context(), u.keys[1]).Err(), "^(LOADING|CLUSTERDOWN|TRYAGAIN)")
+	// Only the leader of the key's shard answers otherwise, once the timeline serves.
+	var violation error
+	testkit.WaitUntil(t, "the timeline to start", func() bool { return findNode(getStatus(t, u.Cluster), u.laterNode.ID()).Mode == "LOST" })
+	testkit.WaitUntil(t, "a leader with a lease", func() bool {
+		return slices.ContainsFunc(u.Nodes(), func(node *devcluster.Node) bool {
+			if node == u.laterNode {
+				return false
+			}
+			violation = runOnNode(t, node, "EXISTS", u.keys[1])
+			return violation == nil || strings.HasPrefix(violation.Error(), "TRYAGAIN")
+		})
+	})
+	testkit.ExpectFailure(t, violation, "^TRYAGAIN")
 }
 
 // These look like a power loss, so only the checksum shows them.

@@ -180,7 +180,7 @@ func (c *coordinator) checkNotAbandoned(ctx context.Context, location string) er
 	current := c.system.GetTopology()
 	switch isAbandoned, err := c.system.Node.Witness.GetStore(current).WithLocation(location).WithTimeout(probeTimeout).IsSuperseded(ctx, current); {
 	case isAbandoned:
-		return admin.Errorf(admin.ErrConflict, "earlier copies of this cluster's disks were accepted with the repository %s, and have fenced this cluster there; choose another location", location)
+		return admin.Errorf(admin.ErrConflict, "earlier copies of this cluster's disks were accepted with the repository %s, and have fenced this cluster there; choose another location, or give a new fork another --label", location)
 	case err != nil:
 		return admin.Errorf(admin.ErrUnavailable, "read the fence in the repository %s: %v", location, err)
 	}

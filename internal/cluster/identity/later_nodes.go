@@ -33,14 +33,22 @@ func (c *checker) checkLaterNode(node base.NodeID) error {
 	switch {
 	case c.laterNodes.isExcluding.Load():
 		return fmt.Errorf("%w, because the cluster has returned to disks from before it joined: %w", newExclusionError(node), system.ErrLost)
-	case c.AreShardsSuspended.Load():
-		// It would take the topology of the accepted disks for its own, and rejoin.
+	case c.AreShardsSuspended.Load() && c.hasCoordinator():
+		// It would take the topology of that coordinator for its own, and rejoin. Without one, its invitation refuses `shard recover`.
 		return fmt.Errorf("node %d may have joined after the state of this accepted disk", node)
 	}
 	return nil
 }
 
-// stopLaterNodes disconnects the later nodes from an accepted disk. It tells them to exit only if a majority of the system
+func (c *checker) hasCoordinator() bool {
+	if c.Engine.Load() == nil {
+		return false
+	}
+	status, _ := c.Host.GetStatus(base.SystemGroup)
+	return status.Leader != 0
+}
+
+// stopLaterNodes precedes the admission of an accepted disk. It tells the later nodes to exit only if a majority of the system
 // group is rolled back, because they could otherwise belong to a cluster that continues.
 func (c *checker) stopLaterNodes(ctx context.Context) {
 	later := &c.laterNodes

@@ -94,7 +94,7 @@ type pollResponse struct {
 	Leaders     []byte `json:",omitempty"`
 }
 
-func (g *Gossiper) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCursor) (pollResponse, error) {
+func (g *Gossiper) handlePoll(ctx context.Context, from base.NodeID, cursor pollCursor) (pollResponse, error) {
 	if cursor.Incarnation != g.Incarnation {
 		cursor.LeaderStamp = 0
 	}
@@ -115,6 +115,9 @@ func (g *Gossiper) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCur
 		case <-time.After(PollWait):
 		}
 		current = g.GetTopology()
+	}
+	if from > current.LastNodeID && g.AreShardsSuspended.Load() {
+		return pollResponse{}, ErrCallerNotMember // It has joined after the state of this accepted disk, and must keep its own topology.
 	}
 	response := pollResponse{Incarnation: g.Incarnation, LeaderStamp: current.GetLeaderStamp(), Leaders: current.EncodeLeaders(cursor.LeaderStamp)}
 	if current.Version > cursor.Version {

@@ -102,6 +102,7 @@ func (k *Keeper) FinishAcceptance(requireEntries func(map[base.NodeID][]rollback
 	var warning string
 	var warningTime time.Time
 	for k.stored.Load().Acceptance.isPending() && syncutil.Sleep(k.Context, max(surveyInterval, system.ComputeSpread(k.GetTopology()))) == nil {
+		k.Transport.RecheckPeers() // Later nodes may have connected before there was a coordinator.
 		entries, err := k.surveyPeers(&peers)
 		if err == nil {
 			err = requireEntries(entries)

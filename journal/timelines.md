@@ -54,7 +54,7 @@ group reads the register and the fence every 2 s, also in a whole cluster.
 - The model of the register was written beside the code, not before it. Two of its first mutants passed. A branch need not copy the chain to its own repository for safety, and
   the refusal of a move to a superseding repository matters only after a lost pointer, which the model lacks.
 
-An independent test of the upgrade found four more faults ([bug 3042](bugs/3042-timelines-beside-release-0.3.1.md)). All came from treating every disk of 0.3.1 as one first timeline
+An independent test of the upgrade found six more faults ([bug 3042](bugs/3042-timelines-beside-release-0.3.1.md)). Most came from treating every disk of 0.3.1 as one first timeline
 that only this release had changed. The model's side of 0.3.1 neither moves nor loses its incarnation, so it could not show them.
 
 ## Checks

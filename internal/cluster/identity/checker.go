@@ -232,7 +232,8 @@ func (c *checker) logWait(pending wait, attributes ...any) {
 }
 
 func (c *checker) admitProcess(ctx context.Context) error {
-	if c.start.acceptanceNumber != 0 {
+	// Without the repository, a rolled-back disk may find no reason to wait.
+	if isUnchecked := c.start.mayHaveRecord() && !c.start.isRecordRead[c.GetID()]; c.start.acceptanceNumber != 0 || c.isAcceptedInAdvance && isUnchecked {
 		var givenUpNodes []base.NodeID
 		if !c.isAcceptedInAdvance {
 			givenUpNodes = c.start.selectByAnswer(mergeNodes(c.start.peers, c.start.voters), answerNone, answerQuarantined)

@@ -104,6 +104,12 @@ func (k *Keeper) prepareBranch(ctx context.Context, current *topology.Topology, 
 	return Branch{chain: chain.WithEntry(entry)}, errors.Join(errs...)
 }
 
+// prepareCloneBranch is prepareBranch for accepted disks that start a register of their own, and so supersede nothing.
+func (k *Keeper) prepareCloneBranch(ctx context.Context, current *topology.Topology, members []base.NodeID) (Branch, error) {
+	chain := newCloneChain(current)
+	return k.prepareBranch(ctx, current, chain, chain.GetHead().Register, members, witness.CauseAcceptance)
+}
+
 // StartBranch prepares a timeline on members, and appends it after head, whose incarnation the caller has observed. With
 // ignoresRepository it also succeeds if the repository fails. The coordinator then appends it later. It also supersedes legacySuccessors.
 func (k *Keeper) StartBranch(ctx context.Context, current *topology.Topology, head witness.Head, members []base.NodeID, cause witness.Cause, ignoresRepository bool,

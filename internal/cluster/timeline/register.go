@@ -24,9 +24,8 @@ func (t *Term) AlignRegister(ctx context.Context) error {
 	if err := k.CheckChain(current, read); err != nil {
 		return err
 	}
-	if head, own := read.GetHead(), chain.GetHead(); head.ID != own.ID && head.Repository == own.Repository && head.Scope != own.Scope {
-		// The timeline has started without the repository, and has not taken the incarnation of its predecessor over.
-		if isLeft, err := t.yieldToRunningHead(ctx, current, head); isLeft || err != nil {
+	if head := read.GetHead(); len(read) > 0 && head.ID != chain.GetHead().ID {
+		if isLeft, err := t.prepareLateAppend(ctx, current, head); isLeft || err != nil {
 			return err
 		}
 	}
@@ -46,15 +45,29 @@ func (t *Term) AlignRegister(ctx context.Context) error {
 	return err
 }
 
-// yieldToRunningHead is rule 2 for a late append. isLeft is set if the coordinator of head runs.
-func (t *Term) yieldToRunningHead(ctx context.Context, current *topology.Topology, head witness.Timeline) (isLeft bool, err error) {
-	newest, isRunning, err := observeTimeline(ctx, t.keeper.Witness.GetStore(current), head)
-	switch {
-	case err != nil || !isRunning:
-		return false, err
-	case head.ClusterID == current.ClusterID && slices.Contains(listNodes(current, false), newest.Coordinator):
-		t.keeper.warnOfOriginal()
-		return true, t.coordinator.Update(system.Update{Puts: []system.Put{NewCloneDocument(t.keeper.GetTopology())}})
+// prepareLateAppend is rule 2 for a register that ends with head, an earlier timeline. It appends in the repository to which that
+// has moved, if the chain of current lacks the move. isLeft is set if the cluster must not publish its chain.
+func (t *Term) prepareLateAppend(ctx context.Context, current *topology.Topology, head witness.Timeline) (isLeft bool, err error) {
+	k, chain := t.keeper, witness.GetChain(current)
+	own := chain.GetHead()
+	hasMoved := head.Repository != own.Repository
+	if hasMoved && slices.Contains(chain, head) || !hasMoved && head.Scope == own.Scope {
+		return false, nil // The register is only outdated, or the cluster has taken the incarnation of head over.
 	}
-	return true, t.keeper.Supersede(head.ID)
+	observed, err := observeHead(ctx, k.Witness.GetStore(current).WithTimeline(head))
+	switch {
+	case err != nil && hasMoved && ctx.Err() == nil:
+		k.Logger.Warn("the repository to which the former timeline has moved is unavailable, so its nodes are not superseded; keep them stopped", "error", err)
+		return false, nil
+	case err != nil:
+		return false, err
+	case observed.IsRunning && observed.isOriginal(current, listNodes(current, false)):
+		k.warnOfOriginal()
+		return true, t.coordinator.Update(system.Update{Puts: []system.Put{NewCloneDocument(k.GetTopology())}})
+	case observed.IsRunning, observed.Chain.Supersedes(chain):
+		return true, k.Supersede(observed.Chain.GetHead().ID)
+	case hasMoved:
+		_, err = observed.Store.PublishChain(ctx, chain)
+	}
+	return false, err
 }

@@ -138,12 +138,14 @@ func (t *Term) branch(ctx context.Context, ignoresRepository bool) error {
 		return ctx.Err()
 	case err != nil && !ignoresRepository && !errors.Is(err, witness.ErrNoRepository):
 		err = &RepositoryError{err}
+	case err == nil && observed.Incarnation.Number == 0 && !current.ClusterVersion.Supports(base.FeatureIncarnations):
+		k.Logger.Warn("these disks predate the finalized upgrade from release 0.2.1, whose coordinator cannot be observed, so absent nodes are not superseded; keep them stopped")
+		branch, err = k.prepareCloneBranch(ctx, current, members)
 	case !observed.IsRunning:
 		branch, err = k.StartBranch(ctx, current, observed.Head, members, witness.CauseAcceptance, ignoresRepository, successors...)
 	case observed.isOriginal(current, members):
 		k.warnOfOriginal()
-		chain := newCloneChain(current)
-		branch, err = k.prepareBranch(ctx, current, chain, chain.GetHead().Register, members, witness.CauseAcceptance)
+		branch, err = k.prepareCloneBranch(ctx, current, members)
 	default:
 		k.reportObstacle(ctx, members, obstacle{})
 		return fmt.Errorf("node %d runs as the coordinator of timeline %s", observed.Incarnation.Coordinator, observed.Chain.GetHead().ID)

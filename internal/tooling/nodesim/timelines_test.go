@@ -308,6 +308,23 @@ func TestTimelineSupersedesAClusterThatHasMovedItsRepository(t *testing.T) {
 	})
 }
 
+func TestTimelineThatIsAppendedLateFollowsAMoveOfTheRepository(t *testing.T) {
+	runScript(t, scriptOptions{}, func(s *script) {
+		store, rollBack := s.openStore(s.nodes[0]), s.copyDisks(s.nodes[:2]...)
+		s.moveRepository(secondRepository, s.nodes...)
+		time.Sleep(recordDelay)
+		killServers(s.nodes)
+		rollBack()
+		repair := s.failRepository(s.nodes...)
+		s.accept(s.nodes[:2]...)
+		s.expectValue("first", s.nodes[:2]...)
+		repair()
+		s.expectCauses(store.WithLocation(secondRepository), witness.CauseInit, witness.CauseAcceptance)
+		s.expectCauses(store, witness.CauseInit, witness.CauseAcceptance)
+		s.write("accepted", s.nodes[:2]...)
+	})
+}
+
 // startCopies accepts copies of machines at other addresses, which reach the repository and no original.
 func (s *script) startCopies(machines ...*machine) []*machine {
 	copied := &site{simulation: s.simulation, subnet: copySubnet, config: s.site.config}

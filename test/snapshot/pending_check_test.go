@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -49,6 +50,28 @@ func TestPendingCheckSurvivesAFailoverAndHasADamagedSnapshotReplaced(t *testing.
 	}) {
 		t.Errorf("history = %+v, expected %s to be damaged", c.getHistory(), damaged.ID)
 	}
+}
+
+// The replacement never completes here, so the outcome does not depend on whether a command arrives before the check ends.
+func TestDeleteAndHoldFailIfThePendingCheckFindsDamage(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+	intact := c.MustCreateSnapshot()
+	c.writeKeys(0, 1000, rand.Text())
+	c.flipByte(c.findPack(c.MustCreateSnapshot().ID))
+	node := c.Nodes()[0]
+	c.SetFaultPoints(node, fault.Point{Name: snapshot.PointEarlyCheck, Action: fault.ActionFail}, fault.Point{Name: snapshot.PointCommitCheck, Action: fault.ActionFail},
+		fault.Point{Name: snapshot.PointPendingCheck, Action: fault.ActionSleep})
+	damaged, err := c.CreateSnapshot(clustertest.NewContext(t))
+	c.Must(err)
+	c.SetFaultPoints(node, fault.Point{Name: snapshot.PointMemberPack, Action: fault.ActionSleep})
+	c.waitUntilTriggered(node, snapshot.PointMemberPack)
+	for _, arguments := range [][]string{{"snapshot", "delete", "latest"}, {"snapshot", "delete", intact.ID}, {"snapshot", "hold", damaged.ID}} {
+		if _, err := c.RunAdmin(clustertest.NewContext(t), arguments...); err == nil || !strings.Contains(err.Error(), "has met damage") {
+			t.Errorf("error of %v = %v, expected a refusal", arguments, err)
+		}
+	}
+	c.MustVerifySnapshot(intact.ID)
 }
 
 // The pending check never runs here, so only the early check can keep the snapshot from building on the damage.

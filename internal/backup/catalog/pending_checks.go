@@ -33,6 +33,23 @@ func (h *Header) findPendingCheck(id string) int {
 	return slices.IndexFunc(h.PendingChecks, func(check PendingCheck) bool { return check.ID == id })
 }
 
+// ListRecentCheckFailures returns the ids of the snapshots that a caller may still take for intact: the damaged ones among
+// awaitedChecks, those whose replacement is running, and those whose pending check waits for the scrub of suspected objects.
+func (c *Catalog) ListRecentCheckFailures(awaitedChecks []PendingCheck) (ids []string) {
+	for _, snapshot := range c.Snapshots {
+		hasFailed := len(c.SuspectedPaths) > 0 && c.IsCheckPending(snapshot.ID)
+		if snapshot.IsDamaged {
+			replacement := c.findRequest(replacementPrefix + snapshot.ID)
+			hasFailed = replacement != nil && replacement.State == StateRunning ||
+				slices.ContainsFunc(awaitedChecks, func(check PendingCheck) bool { return check.ID == snapshot.ID })
+		}
+		if hasFailed {
+			ids = append(ids, snapshot.ID)
+		}
+	}
+	return ids
+}
+
 // describePendingCheck returns the PendingCheck of the attempt's cut.
 func (r *attemptRunner) describePendingCheck() *PendingCheck {
 	attempt := r.getAttempt()

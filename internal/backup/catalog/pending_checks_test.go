@@ -54,6 +54,39 @@ func TestDamagedSnapshotIsReplacedOnlyWhileItsCheckIsPending(t *testing.T) {
 	}
 }
 
+func TestCheckFailureIsRecentWhileItIsAwaitedOrItsReplacementRuns(t *testing.T) {
+	c := newTestCluster(t)
+	c.isCheckPending = true
+	id := c.takeSnapshot()
+	expectFailures := func(state string, awaitedChecks []PendingCheck, expected ...string) {
+		t.Helper()
+		if ids := c.manager.catalog.ListRecentCheckFailures(awaitedChecks); !slices.Equal(ids, expected) {
+			t.Errorf("failures %s = %v, expected %v", state, ids, expected)
+		}
+	}
+	checks, paths := c.stored.PendingChecks, []string{"pack"}
+	expectFailures("during the check", checks)
+	c.run(c.manager.AddSuspectedPaths(c.now, paths), nil)
+	expectFailures("during the scrub", nil, id)
+	c.run(c.manager.RemoveSuspectedPaths(c.now, paths), nil)
+	actions := c.manager.SetDamage(c.now, id, "lost")
+	expectFailures("during the replacement", nil, id)
+	c.run(actions, nil)
+	c.runFor(10 * time.Second)
+	expectFailures("after the replacement", nil)
+	expectFailures("for a caller that has waited", checks, id)
+}
+
+func TestNewSeriesEndsThePendingChecks(t *testing.T) {
+	c := newTestCluster(t)
+	c.isCheckPending = true
+	c.takeSnapshot()
+	c.manager.SetRepository(c.now, "/other", false)
+	if attempts := c.manager.catalog.Attempts; slices.ContainsFunc(attempts, func(attempt Attempt) bool { return attempt.IsCheckPending }) {
+		t.Errorf("attempts = %+v, expected no pending check", attempts)
+	}
+}
+
 func TestHistoryHasTheTimeOfEachStepOfCommit(t *testing.T) {
 	c := newTestCluster(t)
 	var held Action

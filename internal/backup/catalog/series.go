@@ -55,6 +55,7 @@ func (p *publisher) restartSequence(reason string, lineage Lineage) {
 	c := &p.catalog
 	events := slices.Concat(cmp.Or(c.Decision, &Decision{}).ClusterEvents, selectClusterEvents(c.Events))
 	c.Decision = nil
+	p.setPendingChecks(nil)
 	p.attempts.resetAllChains(reason)
 	p.chains.discardStagedGeneration()
 	p.attempts.cancelAttempt(reason)

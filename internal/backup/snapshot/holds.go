@@ -17,8 +17,8 @@ const holdPublicationTimeout = 10 * time.Second
 
 func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {
 	stored, err := c.waitForSnapshotList(ctx, "")
-	if _, isKnown := stored.FindCommand(request.RequestID); isKnown {
-		return c.waitForPublishedHolds(ctx, stored.Series)
+	if command, isKnown := stored.FindCommand(request.RequestID); isKnown {
+		return c.confirmHold(ctx, &stored.Header, command.IDs...)
 	} else if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,8 @@ func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([
 		}
 	}
 	user := getUserName(ctx)
-	_, err = c.runOnce(ctx, request.RequestID, func(now catalog.Clock, _ *catalog.Command) (err error) {
+	_, err = c.runOnce(ctx, request.RequestID, func(now catalog.Clock, result *catalog.Command) (err error) {
+		result.IDs = []string{id}
 		hold := catalog.Hold{ID: id, Reason: request.Reason}
 		if point != nil {
 			_, err = c.manager.KeepPoint(now, *point, hold, user)
@@ -44,7 +45,23 @@ func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForPublishedHolds(ctx, stored.Series)
+	return c.confirmHold(ctx, &stored.Header, id)
+}
+
+// confirmHold is waitForPublishedHolds, and fails if the pending check of a held snapshot finds damage, because its
+// replacement has no hold. initial is the header at the start of the command.
+func (c *coordinator) confirmHold(ctx context.Context, initial *catalog.Header, heldIDs ...string) ([]catalog.Hold, error) {
+	if slices.ContainsFunc(heldIDs, initial.IsCheckPending) {
+		c.waitForPendingChecks(ctx)
+	}
+	holds, err := c.waitForPublishedHolds(ctx, initial.Series)
+	for _, id := range new(c.getCatalog()).ListRecentCheckFailures(initial.PendingChecks) {
+		if err == nil && slices.Contains(heldIDs, id) {
+			return nil, admin.Errorf(admin.ErrConflict, "snapshot %s has the hold, but its reread has met damage; "+
+				"if `stillpoint snapshot history` shows it as FAILED, hold its replacement", id)
+		}
+	}
+	return holds, err
 }
 
 // waitForPublishedHolds returns the holds once the history of series has every change of them. Only that

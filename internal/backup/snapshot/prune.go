@@ -44,12 +44,6 @@ func (c *coordinator) waitForSnapshotList(ctx context.Context, location string) 
 	return stored, nil
 }
 
-// waitForCheckedList is waitForSnapshotList for a deletion, which may rely on the newest snapshot being intact.
-func (c *coordinator) waitForCheckedList(ctx context.Context, location string) (catalog.Catalog, error) {
-	c.waitForPendingChecks(ctx)
-	return c.waitForSnapshotList(ctx, location)
-}
-
 // resolveID returns the id that "latest" stands for, and refuses an id that is not a snapshot of stored.
 func resolveID(stored *catalog.Catalog, id string) (string, error) {
 	snapshot, isFound := stored.FindSnapshot(id)
@@ -75,7 +69,8 @@ func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest
 	if len(request.IDs) == 0 {
 		return DeleteResponse{}, admin.Errorf(admin.ErrInvalid, "ids is required")
 	}
-	stored, err := c.waitForCheckedList(ctx, request.Repository)
+	awaitedChecks := c.waitForPendingChecks(ctx) // The caller may rely on the newest snapshot being intact.
+	stored, err := c.waitForSnapshotList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err
 	}
@@ -97,6 +92,11 @@ func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest
 			ids = append(ids, id)
 		}
 	}
+	failedIDs := stored.ListRecentCheckFailures(awaitedChecks)
+	if len(failedIDs) > 0 && slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(failedIDs, id) }) {
+		return DeleteResponse{}, admin.Errorf(admin.ErrConflict, "nothing was deleted, because the reread of the new snapshot %s has met damage; "+
+			"repeat the command when `stillpoint snapshot history` shows an intact snapshot", failedIDs[0])
+	}
 	if request.IsDryRun {
 		return c.planDeletion(ctx, &stored, ids)
 	}
@@ -104,7 +104,8 @@ func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest
 }
 
 func (c *coordinator) prune(ctx context.Context, request PruneRequest) (DeleteResponse, error) {
-	stored, err := c.waitForCheckedList(ctx, request.Repository)
+	c.waitForPendingChecks(ctx)
+	stored, err := c.waitForSnapshotList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err
 	}

@@ -205,8 +205,8 @@ func (c *coordinator) checkPublishedSnapshot(ctx context.Context, store *reposit
 	return c.addSuspectedPaths(ctx, result.failingPaths)
 }
 
-// waitForPendingChecks returns when the checks that are pending now have ended, or after pendingCheckWaitTimeout.
-func (c *coordinator) waitForPendingChecks(ctx context.Context) {
+// waitForPendingChecks returns the checks that are pending now, when they have ended or after pendingCheckWaitTimeout.
+func (c *coordinator) waitForPendingChecks(ctx context.Context) []catalog.PendingCheck {
 	ctx, cancel := context.WithTimeout(ctx, pendingCheckWaitTimeout)
 	defer cancel()
 	checks := c.getHeader().PendingChecks
@@ -214,4 +214,5 @@ func (c *coordinator) waitForPendingChecks(ctx context.Context) {
 		header := c.manager.GetHeader()
 		return !slices.ContainsFunc(checks, func(check catalog.PendingCheck) bool { return header.IsCheckPending(check.ID) })
 	})
+	return checks
 }

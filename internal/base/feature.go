@@ -116,6 +116,9 @@ const (
 
 	// FeatureInitialRestore is the cluster that serves no client until its first restore has finished.
 	FeatureInitialRestore Feature = 6
+
+	// FeaturePackCache is the cache through which the nodes of a restore read small pieces.
+	FeaturePackCache Feature = 6
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

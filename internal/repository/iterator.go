@@ -34,14 +34,15 @@ type Iterator struct {
 
 // PieceReader reads, decrypts and verifies the records of pieces.
 type PieceReader struct {
-	objects    objectStore
-	identities []age.Identity
-	caches     readerCaches
+	objects       objectStore
+	identities    []age.Identity
+	caches        readerCaches
+	readPackCache PackCacheFunc
 }
 
 // NewPieceReader returns a reader with the identities and the caches of source.
 func NewPieceReader(source *Repository) PieceReader {
-	return PieceReader{source.objectStore, source.options.Identities, source.caches}
+	return PieceReader{source.objectStore, source.options.Identities, source.caches, source.options.ReadPackCache}
 }
 
 // NewIterator returns an iterator that is positioned before the first record of pieces, which are
@@ -52,7 +53,7 @@ func (p PieceReader) NewIterator(ctx context.Context, pieces []Piece) *Iterator 
 	for index, windowBytes := range divideBuffer(pieces, defaultBufferBytes) {
 		iterator.heap[index] = &pieceIterator{
 			piece:      pieces[index],
-			reader:     packReader{ctx: ctx, source: &p, pack: pieces[index].Pack},
+			reader:     packReader{ctx: ctx, source: &p, pack: pieces[index].Pack, readPackCache: p.selectPackCache(pieces[index])},
 			chainIndex: index,
 			frames:     frameReader{maxWindowBytes: windowBytes},
 		}

@@ -17,6 +17,8 @@ type packReader struct {
 	ctx    context.Context
 	source *PieceReader
 	pack   Pack
+	// readPackCache is nil if the reads go straight to the repository.
+	readPackCache PackCacheFunc
 
 	// The remaining fields are used only if the pack is encrypted.
 	decrypter io.ReaderAt
@@ -41,7 +43,7 @@ type chunkKey struct {
 
 func (p *packReader) readPlaintext(buffer []byte, offset int64) error {
 	if p.pack.KeyID == "" {
-		return p.source.objects.readExactly(p.ctx, p.pack.GetPath(), buffer, offset)
+		return p.readStoredBytes(buffer, offset)
 	}
 	if p.decrypter == nil {
 		if err := p.openDecrypter(); err != nil {
@@ -115,7 +117,7 @@ func (p *packReader) readCiphertext(offset, length int64) ([]byte, error) {
 		}
 		windowLength := int(max(length, min(end, p.pack.Size)-offset))
 		p.window, p.windowOffset = slices.Grow(p.window[:0], windowLength)[:windowLength], offset
-		p.readErr = p.source.objects.readExactly(p.ctx, p.pack.GetPath(), p.window, offset)
+		p.readErr = p.readStoredBytes(p.window, offset)
 		if p.readErr != nil {
 			p.window = nil
 			return nil, p.readErr

@@ -77,6 +77,8 @@ type Options struct {
 	OnDamage func(error)
 	// OpenDriver, if set, replaces driver.OpenWithAccount.
 	OpenDriver driver.OpenFunc
+	// ReadPackCache, if set, precedes the driver in the reads of records from small pieces and shard tables. A PackChecker ignores it.
+	ReadPackCache PackCacheFunc
 }
 
 // WithoutKeys returns options that reach the same stores, and neither sign, verify nor decrypt.

@@ -10,16 +10,19 @@ import (
 
 // openRepository returns the source of the job, whose reads count toward StagingCounts.ReadBytes.
 func (j *stagingJob) openRepository(ctx context.Context) (*repository.Repository, error) {
-	options, openDriver := j.service.Keys, j.service.Keys.OpenDriver
-	if openDriver == nil {
-		openDriver = driver.OpenWithAccount
-	}
-	options.OnDamage = j.recordDamage
-	options.OpenDriver = func(ctx context.Context, location string, account *memory.Account) (driver.Driver, error) {
-		store, err := openDriver(ctx, location, account)
-		return countingDriver{store, j}, err
-	}
+	options := j.service.Keys
+	options.OnDamage, options.OpenDriver, options.ReadPackCache = j.recordDamage, j.openDriver, j.startPackCache(ctx)
 	return repository.Open(ctx, j.request.Repository, options)
+}
+
+// openDriver is a driver.OpenFunc.
+func (j *stagingJob) openDriver(ctx context.Context, location string, account *memory.Account) (driver.Driver, error) {
+	open := j.service.Keys.OpenDriver
+	if open == nil {
+		open = driver.OpenWithAccount
+	}
+	store, err := open(ctx, location, account)
+	return countingDriver{store, j}, err
 }
 
 type countingDriver struct {

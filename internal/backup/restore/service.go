@@ -80,6 +80,8 @@ type Service struct {
 	installations syncutil.Notifier
 	// checkpointSource is that of the current job, or nil.
 	checkpointSource atomic.Pointer[checkpointSource]
+	// packServer is that of the current job, or nil.
+	packServer atomic.Pointer[packServer]
 }
 
 // NewService registers the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -102,6 +104,7 @@ func NewService(config Config) *Service {
 	system.HandleFromMember(s.Transport, stageMethod, s.core.HandleStage)
 	system.HandleFromMember(s.Transport, shardQueryMethod, s.core.HandleShardQuery)
 	system.HandleFromMember(s.Transport, cutQueryMethod, s.handleCutQuery)
+	system.HandleFromMember(s.Transport, readPackMethod, s.handlePackRequest)
 	system.HandleFromMember(s.Transport, locateMethod, s.core.HandleLocate)
 	system.HandleFromMember(s.Transport, salvageMethod, s.core.HandleSalvage)
 	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })

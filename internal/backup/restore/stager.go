@@ -43,6 +43,8 @@ type StageRequest struct {
 	// replicas to repair one. Both need base.FeatureRestoreChecks.
 	StatementHash      repository.Hash `json:",omitzero"`
 	VerifiesCheckpoint bool            `json:",omitempty"`
+	// CacheNodes are the nodes of packcache.NewClient. It is empty for a job without that cache, and needs base.FeaturePackCache.
+	CacheNodes []base.NodeID `json:",omitempty"`
 }
 
 // StagingCounts measures what a node has staged. KeyCount and UncountedShardCount cover only the shards without a Source.

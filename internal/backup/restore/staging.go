@@ -68,12 +68,13 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, plan
 	var progress Progress
 	shardsByNode, responses := listShardsByNode(layout), map[base.NodeID]StageResponse{}
 	grants := newGrantCollector(slices.Collect(maps.Keys(shardsByNode)))
-	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
+	nodes := slices.Sorted(maps.Keys(shardsByNode))
+	err := runForEach(ctx, c, nodes, func(ctx context.Context, node base.NodeID) error {
 		request := StageRequest{
 			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: planned.Revision,
 			TransactionChecksum: operation.TransactionChecksum, UsesCheckpoints: operation.UsesCheckpoints, StatementHash: planned.StatementHash,
-			VerifiesCheckpoint: verifiesCheckpoint,
+			VerifiesCheckpoint: verifiesCheckpoint, CacheNodes: c.selectCacheNodes(operation, nodes),
 		}
 		var staged StageResponse
 		err := c.followStaging(ctx, node, request, grants, func(response StageResponse) {

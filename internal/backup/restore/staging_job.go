@@ -229,6 +229,7 @@ func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end ba
 }
 
 func (j *stagingJob) lacksSpace() bool {
+	j.service.closePackCacheIfSpaceIsShort()
 	return j.service.Engine.FreeCheckpointSpace(0).GetUsableBytes(storage.UseStaging) < 0 || j.service.Engine.IsNearlyFull()
 }
 

@@ -6,10 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/url"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -46,6 +45,9 @@ type s3Bucket struct {
 	encryption            types.ServerSideEncryption
 	kmsKeyID              *string
 	uploadMemory          *memory.Account
+	retries               retryQueue
+	// isRepeatingSlowBody is set during rangeRead.repeatSlowBody, and for slowLinkDuration after it has failed.
+	isRepeatingSlowBody atomic.Bool
 }
 
 func openS3(ctx context.Context, location string, uploadMemory *memory.Account) (Driver, error) {
@@ -58,6 +60,7 @@ func openS3(ctx context.Context, location string, uploadMemory *memory.Account) 
 		return nil, fmt.Errorf("open repository: %w", err)
 	}
 	s := &s3Bucket{bucketName: parsed.Host, keyPrefix: getKeyPrefix(parsed), uploadMemory: cmp.Or(uploadMemory, memory.NewAccount(defaultUploadMemoryBytes))}
+	s.retries = newRetryQueue()
 	for _, encryption := range s.encryption.Values() {
 		if strings.EqualFold(string(encryption), parsed.Query().Get("ssetype")) {
 			s.encryption = encryption
@@ -131,53 +134,6 @@ func translateS3Error(name string, err error) error {
 		err = fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	}
 	return fmt.Errorf("%s: %w", name, err)
-}
-
-func (s *s3Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
-	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(max(len(buffer), 1))-1)
-	// bufferMutex guards buffer and filledCount, which is negative until a try has read its whole body.
-	var bufferMutex sync.Mutex
-	filledCount := -1
-	count, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (int, error) {
-		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucketName, Key: s.getKey(name), Range: &byteRange})
-		if err != nil {
-			return 0, err
-		}
-		defer func() { _ = output.Body.Close() }()
-		length, err := getBodyLength(output, offset)
-		if err != nil {
-			return 0, err
-		}
-		bufferMutex.Lock()
-		defer bufferMutex.Unlock()
-		if filledCount >= 0 {
-			return filledCount, nil // After a Replace, this try can have another version of the object.
-		}
-		count, err := io.ReadFull(output.Body, buffer[:min(int64(len(buffer)), length)])
-		if err != nil {
-			return 0, fmt.Errorf("%w at offset %d: %w", errIncompleteBody, offset, err)
-		}
-		filledCount = count
-		// A chunked body ends after its last byte, and its connection is reused only if that end is read.
-		_, _ = output.Body.Read(make([]byte, 1))
-		return count, nil
-	})
-	if getS3ErrorCode(err) == "InvalidRange" {
-		return 0, nil
-	}
-	return count, translateS3Error(name, err)
-}
-
-// getBodyLength returns the length of the response to a request for the bytes from offset.
-func getBodyLength(output *s3.GetObjectOutput, offset int64) (int64, error) {
-	if output.ContentRange == nil && output.ContentLength != nil && (offset == 0 || *output.ContentLength == 0) {
-		return *output.ContentLength, nil
-	}
-	var first, last int64
-	if _, err := fmt.Sscanf(aws.ToString(output.ContentRange), "bytes %d-%d/", &first, &last); err != nil || first != offset {
-		return 0, fmt.Errorf("response has the Content-Range %.100q, expected one from byte %d", aws.ToString(output.ContentRange), offset)
-	}
-	return max(0, last-first+1), nil
 }
 
 func (s *s3Bucket) Replace(ctx context.Context, name string, data []byte) error {

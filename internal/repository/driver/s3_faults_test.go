@@ -62,6 +62,25 @@ func runFaultSuite(t *testing.T, server *s3test.Server) {
 			}
 		})
 	}
+	t.Run("PrefixLimit", func(t *testing.T) {
+		t.Parallel()
+		const readCount = 64
+		proxy := server.StartProxy(t)
+		store := mustOpen(t, s3test.FormatURL(proxy.Endpoint, s3test.Bucket, t.Name()))
+		mustSucceed(t, driver.WriteObject(t.Context(), store, "object", generateBytes(1)))
+		proxy.SetPrefixLimit(s3test.PrefixLimit{ReadsPerSecond: 8, WritesPerSecond: 8})
+		var reads errgroup.Group
+		for range readCount {
+			reads.Go(func() error {
+				_, err := store.ReadAt(t.Context(), "object", make([]byte, 1), 0)
+				return err
+			})
+		}
+		mustSucceed(t, reads.Wait())
+		if proxy.GetStatistics().FaultCounts[s3test.SlowDown] == 0 {
+			t.Errorf("none of %d concurrent reads got SlowDown", readCount)
+		}
+	})
 	run("Unreliable", s3test.UnreliableRules, func(t *testing.T, store driver.Driver) {
 		const objectCount = 500
 		var writes errgroup.Group

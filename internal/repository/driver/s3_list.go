@@ -122,8 +122,8 @@ func (s *s3Bucket) listVersionPages(ctx context.Context, prefix, limit string, v
 		page, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.ListObjectVersionsOutput, error) {
 			return s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &s.bucketName, Prefix: s.getKey(prefix), KeyMarker: keyMarker, VersionIdMarker: versionMarker})
 		})
-		// Servers without versioning answer in several ways.
-		if slices.Contains([]string{"NotImplemented", "MethodNotAllowed", "InvalidArgument", "InvalidRequest"}, getS3ErrorCode(err)) {
+		// Servers without versioning refuse the first page in several ways.
+		if keyMarker == nil && slices.Contains([]string{"NotImplemented", "MethodNotAllowed", "InvalidArgument", "InvalidRequest"}, getS3ErrorCode(err)) {
 			return nil
 		}
 		if err != nil {

@@ -16,12 +16,14 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // journal/repository-s3.md explains these limits.
 const (
 	maxTryCount = 16
-	// No try starts after retryTimeout.
+	// No try starts after retryTimeout, unless the server throttles the request.
 	retryTimeout = time.Minute
 	minBackoff   = 20 * time.Millisecond
 	maxBackoff   = time.Second
@@ -97,12 +99,19 @@ func WithBackgroundPriority(ctx context.Context) context.Context {
 	return context.WithValue(ctx, backgroundKey{}, true)
 }
 
+// joinsRetryQueue is false for a background request, whose long delays would hold up the others.
+func joinsRetryQueue(ctx context.Context, err error) bool {
+	return isThrottled(err) && ctx.Value(backgroundKey{}) == nil
+}
+
 // planRetry returns the delay after the transient error err, which retryCount delays have preceded, and the limit of tries.
 func planRetry(ctx context.Context, retryCount int, err error) (delay time.Duration, tryLimit int) {
 	tryLimit, _ = ctx.Value(tryLimitKey{}).(int)
 	doublingCount := min(retryCount, maxTryCount)
 	delay = rand.N(min(minBackoff<<doublingCount, maxBackoff))
 	switch {
+	case joinsRetryQueue(ctx, err):
+		return delay, cmp.Or(tryLimit, math.MaxInt)
 	case ctx.Value(backgroundKey{}) == nil:
 		return delay, cmp.Or(tryLimit, maxTryCount)
 	case IsObjectError(err):
@@ -128,30 +137,35 @@ func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrde
 	if order == hedged {
 		request.minTryDuration, _ = ctx.Value(resendLimitKey{}).(time.Duration)
 	}
-	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
+	startTime, canReload := time.Now(), bucket.credentials != nil
 	for retryCount := 0; ; retryCount++ {
 		output, err = request.runTries(ctx)
+		if err == nil {
+			bucket.retries.recordSuccess()
+		}
 		if err == nil || ctx.Err() != nil {
 			return output, request.tryCount, err
 		}
 		delay, tryLimit := planRetry(ctx, retryCount, err)
+		timeout, waitForRetry := retryTimeout, syncutil.Sleep
+		if joinsRetryQueue(ctx, err) {
+			timeout, waitForRetry = throttleTimeout, bucket.retries.waitForRetry
+		}
 		switch {
 		case canReload && isCredentialError(err):
 			canReload = false
 			bucket.credentials.reloadProvider(ctx)
 		case !isTransient(err):
 			return output, request.tryCount, err
-		case request.tryCount >= tryLimit || request.tryCount > 2 && time.Now().After(deadline):
+		case request.tryCount >= tryLimit || request.tryCount > 2 && time.Since(startTime) > timeout:
 			if reportOutage, isEndless := ctx.Value(outageReportKey{}).(func(error)); isEndless {
 				reportOutage(err)
 				return runRequest(ctx, bucket, order, try)
 			}
 			return output, request.tryCount, fmt.Errorf("after %d tries: %w", request.tryCount, err)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return output, request.tryCount, fmt.Errorf("%w after the error: %w", ctx.Err(), err)
+		if waitErr := waitForRetry(ctx, delay); waitErr != nil {
+			return output, request.tryCount, fmt.Errorf("%w after the error: %w", waitErr, err)
 		}
 	}
 }

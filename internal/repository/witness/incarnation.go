@@ -19,8 +19,6 @@ const (
 	ObservationDuration = ClaimInterval * 5 / 2
 
 	observationReadInterval = 500 * time.Millisecond
-	// claimsPerEntry bounds the versions that one object gets in a versioned bucket.
-	claimsPerEntry = 1000
 )
 
 // Incarnation is a claim of a cluster's coordinator. Only the cluster with the newest one may change its backups.
@@ -65,7 +63,7 @@ func (s Store) ClaimIncarnation(ctx context.Context, claimed Incarnation) (Incar
 			switch {
 			case last.contents.Number >= claimed.Number:
 				return nil
-			case last.contents.HolderID == claimed.HolderID && claimed.Number%claimsPerEntry != 0:
+			case last.contents.HolderID == claimed.HolderID && claimed.Number%versionsPerEntry != 0:
 				replacedIndex = last.index
 				return last.replaceContents(s, claimed)
 			}

@@ -102,7 +102,7 @@ func (s Store) WriteRecord(ctx context.Context, nodeToken string, record Record)
 		switch {
 		case last.contents.Start.Number > record.Start.Number:
 			return newSupersededStartError(last.contents, record)
-		case last.index > 0 && last.contents.Start == record.Start:
+		case last.index > 0 && last.contents.Start == record.Start && s.countReplacement(last.register)%versionsPerEntry != 0:
 			return last.replaceContents(s, record)
 		}
 		return last.appendNext(s, record)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,7 +14,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
-const maxObjectBytes = 16 << 20
+const (
+	maxObjectBytes = 16 << 20
+	// versionsPerEntry bounds the versions that one object gets in a versioned bucket.
+	versionsPerEntry = 1000
+)
 
 // entry is one object of a register. The entries of a register are numbered from 1 without gaps, and the last one is
 // its value. Each is created only if its name is free, so of two writers that have read the same entry, one fails.
@@ -136,6 +141,12 @@ func (e entry[Contents]) replaceContents(s session, contents Contents) error {
 		markAsUncertain()
 	}
 	return err
+}
+
+// countReplacement returns how often this client has been about to overwrite an entry of register, including this time.
+func (s session) countReplacement(register string) uint64 {
+	count, _ := s.client.replacementCounts.LoadOrStore(objectKey{s.location, s.formatEntryName(register, 0)}, new(atomic.Uint64))
+	return count.(*atomic.Uint64).Add(1)
 }
 
 // updateRegister calls update with the last entry until that does not lose to another writer.

@@ -89,6 +89,8 @@ type Client struct {
 	indexes sync.Map
 	// uncertainIndexes holds, with the same keys, the last index for which an abandoned Replace may still arrive.
 	uncertainIndexes sync.Map
+	// replacementCounts holds, with the same keys, the *atomic.Uint64 of countReplacement.
+	replacementCounts sync.Map
 	// listedValues holds each Value that can no longer change, by objectKey.
 	listedValues sync.Map
 	// quietClaim is the incarnation of the last observation that found no holder. observedClaim is that of the last

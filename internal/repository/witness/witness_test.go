@@ -244,3 +244,15 @@ func TestNewFencesAreSeenInOneRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordMovesToANewEntryAfterItsLimitOfVersions(t *testing.T) {
+	current := newTopology(t, base.MaxClusterVersion)
+	store, start := openStore(current), Claim{1, "token"}
+	for sequence := range uint64(versionsPerEntry + 2) {
+		mustSucceed(t, store.WriteRecord(t.Context(), "1", Record{Start: start, Sequence: sequence}))
+	}
+	if paths, err := filepath.Glob(current.RepositoryURL + "/witness/*/registers/nodes/1/*"); err != nil || len(paths) != 2 {
+		t.Errorf("entries = %q with error %v, expected 2", paths, err)
+	}
+	expectRecord(t, openStore(current), start, versionsPerEntry+1)
+}

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"golang.org/x/time/rate"
 )
 
 // Fault is a documented failure of S3 or of the network.
@@ -71,10 +73,12 @@ type Proxy struct {
 	transport *http.Transport
 	closed    chan struct{}
 
-	mutex      sync.Mutex
-	random     *rand.Rand
-	rules      []*activeRule
-	statistics Statistics
+	mutex       sync.Mutex
+	random      *rand.Rand
+	rules       []*activeRule
+	statistics  Statistics
+	prefixLimit PrefixLimit
+	limiters    map[partitionKey]*rate.Limiter
 }
 
 type activeRule struct {
@@ -94,6 +98,7 @@ func (s *Server) StartProxy(t testing.TB) *Proxy {
 		target: target, transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}, closed: make(chan struct{}),
 		random: rand.New(rand.NewPCG(1, 1)), statistics: Statistics{RequestCountsByMethod: map[string]int{}, FaultCounts: map[Fault]int{}},
 	}
+	proxy.SetPrefixLimit(AmazonPrefixLimit)
 	server := httptest.NewServer(proxy)
 	t.Cleanup(func() {
 		close(proxy.closed)
@@ -130,6 +135,10 @@ func (p *Proxy) selectFault(request *http.Request, bodyBytes int) Fault {
 	defer p.mutex.Unlock()
 	p.statistics.RequestCountsByMethod[request.Method]++
 	p.statistics.UploadedBytes += int64(bodyBytes)
+	if !p.admitRequest(request) {
+		p.statistics.FaultCounts[SlowDown]++
+		return SlowDown
+	}
 	for _, rule := range p.rules {
 		isMatch := rule.pattern.MatchString(request.Method+" "+request.URL.RequestURI()) &&
 			(rule.AccessKey == "" || strings.Contains(request.Header.Get("Authorization"), "Credential="+rule.AccessKey+"/"))

@@ -101,7 +101,7 @@ func (c *coordinator) readUnverifiedPieces(ctx context.Context, store *repositor
 	checker := c.newPieceChecker(new(c.getHeader()), true)
 	checker.batch.Target = target
 	checker.batch.BytesPerSecond, checker.scrubBytesPerSecond = maxVerifiedBytesPerSecond, minVerifiedBytesPerSecond
-	checker.hasNoTryLimit = true
+	checker.hasNoTryLimit, checker.readsWholeCut = true, true
 	checker.onChecked = func(piece *repository.Piece, reason string) {
 		if reason == "" {
 			intactKeys = append(intactKeys, computePieceKey(piece))

@@ -23,6 +23,8 @@ const (
 	presenceCheckDivisor = 100
 	// maxRecheckInterval is how soon a snapshot whose objects have returned is listed again.
 	maxRecheckInterval = time.Hour
+	// maxRememberedPieceCount keys take about 10 MB.
+	maxRememberedPieceCount = 1 << 18
 )
 
 // runScrubSchedule returns when the term ends.
@@ -105,8 +107,8 @@ func (s *scrubScope) includesPack(pack repository.Pack) bool {
 	return isSuspected
 }
 
-// scrubber is one pass. A piece that has left a chain never returns, so after the newest cut the pass goes
-// through the cuts in order, and reads only the pieces that both that cut and the previous one lack.
+// scrubber is one pass. Only a restore brings back a piece that has left a chain, so after the newest cut the pass goes
+// through the cuts in order, and reads only the pieces that both that cut and the previous one lack, and that it does not remember.
 type scrubber struct {
 	*coordinator
 	scrubScope
@@ -116,6 +118,9 @@ type scrubber struct {
 	// previousKeys holds the sorted keys of the pieces of each chain, by its position in the previous cut, and initialKeys
 	// those in the cut that was the newest when the pass started.
 	previousKeys, initialKeys map[int][]pieceKey
+	// rememberedKeys has the bases that the pass has read, and its first maxRememberedPieceCount pieces. They return at
+	// other positions in each cut that builds on a restored one.
+	rememberedKeys map[pieceKey]bool
 	// isChecked has the ids of the snapshots of this pass. A hold can add one with a lower number at any time.
 	isChecked map[string]bool
 	startTime time.Time
@@ -130,7 +135,7 @@ func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport,
 	}
 	header := c.getHeader()
 	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
-		previousKeys: map[int][]pieceKey{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
+		previousKeys: map[int][]pieceKey{}, rememberedKeys: map[pieceKey]bool{}, startTime: time.Now(), report: ScrubReport{FailedIDs: []string{}}}
 	if count := len(scope.suspectedPaths); count > 0 && count < catalog.MaxSuspectedPathCount {
 		s.checker.batch.BytesPerSecond = maxVerifiedBytesPerSecond // Cuts and restores wait for the verdict on these few objects.
 	}
@@ -339,8 +344,11 @@ func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository
 			keys[index] = computePieceKey(&piece)
 			_, isInPrevious := slices.BinarySearch(s.previousKeys[chainCount], keys[index])
 			_, isInInitial := slices.BinarySearch(s.initialKeys[chainCount], keys[index])
-			if isInPrevious || isInInitial || !s.includesPack(piece.Pack) {
+			if isInPrevious || isInInitial || s.rememberedKeys[keys[index]] || !s.includesPack(piece.Pack) {
 				continue
+			}
+			if piece.AfterIndex == 0 || len(s.rememberedKeys) < maxRememberedPieceCount {
+				s.rememberedKeys[keys[index]] = true
 			}
 			isCounted[piece.Pack] = true
 			s.report.CheckedBytes += piece.Length

@@ -157,6 +157,8 @@ type pieceChecker struct {
 	calls               sync.WaitGroup
 	// hasNoTryLimit makes the coordinator repeat a failed urgent batch with all the retries of the driver.
 	hasNoTryLimit bool
+	// readsWholeCut lets the small pieces of an urgent check wait for the others of their packs.
+	readsWholeCut bool
 	// onChecked, unless nil, receives each piece that was read, with its damage or "". It runs with mutex held.
 	onChecked func(piece *repository.Piece, damage string)
 
@@ -204,8 +206,8 @@ func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) err
 	}
 	p.pending[piece.Pack] = append(p.pending[piece.Pack], piece)
 	p.pendingCount, p.pendingBytes = p.pendingCount+1, p.pendingBytes+piece.Length
-	// An urgent check must be able to end after any batch.
-	if p.pendingCount >= scrubGroupingLength || p.batch.IsUrgent && p.fillsBatch(p.pendingCount, len(p.pending), p.pendingBytes) {
+	// An urgent check of a sample must be able to end after any batch.
+	if p.pendingCount >= scrubGroupingLength || p.batch.IsUrgent && !p.readsWholeCut && p.fillsBatch(p.pendingCount, len(p.pending), p.pendingBytes) {
 		return p.batchPendingPieces(ctx)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/restore/packcache"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
@@ -92,7 +93,10 @@ func (s *Service) closePackCacheIfSpaceIsShort() {
 
 func (s *Service) handlePackRequest(ctx context.Context, request packRequest) (packcache.Response, error) {
 	server := s.packServer.Load()
-	if server == nil || server.operationID != request.OperationID {
+	if server == nil || server.operationID < request.OperationID { // This node's job is about to start.
+		return packcache.Response{IsPending: true}, syncutil.Sleep(ctx, retryDelay)
+	}
+	if server.operationID != request.OperationID {
 		return packcache.Response{}, errNoPackCache
 	}
 	s.closePackCacheIfSpaceIsShort()

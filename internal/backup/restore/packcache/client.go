@@ -15,14 +15,16 @@ import (
 )
 
 const (
-	// A node that has not answered within callTimeout is not called for bypassDuration. Neither is one that has loaded a
-	// block for maxPollCount times pollDuration, because its route to the repository may be the slow one.
+	// A node that has not answered within callTimeout is not called for bypassDuration. Neither is one that has answered
+	// maxPollCount times with IsPending, because its route to the repository may be the slow one.
 	callTimeout    = 3 * time.Second
 	maxPollCount   = 10
 	bypassDuration = 30 * time.Second
 	// A call needs about callOverheadBytes of memory, and copyCount copies of its range.
 	callOverheadBytes = 32 << 10
 	copyCount         = 3
+	// maxCallsPerNode is the number of connections to a node that the transport keeps open.
+	maxCallsPerNode = 4
 )
 
 // CallFunc calls Server.ReadRange on node.
@@ -34,6 +36,7 @@ type Client struct {
 	call        CallFunc
 	memoryBytes int64
 	memory      *semaphore.Weighted
+	callsByNode map[base.NodeID]*semaphore.Weighted
 	// bypassTimes has, by node, the time.Time at which it was last too slow.
 	bypassTimes sync.Map
 }
@@ -41,7 +44,11 @@ type Client struct {
 // NewClient returns a client of nodes, which is not empty and is the same for all clients. memoryBytes bounds its calls,
 // unless one alone needs more.
 func NewClient(nodes []base.NodeID, call CallFunc, memoryBytes int64) *Client {
-	return &Client{nodes: nodes, call: call, memoryBytes: memoryBytes, memory: semaphore.NewWeighted(memoryBytes)}
+	c := &Client{nodes: nodes, call: call, memoryBytes: memoryBytes, memory: semaphore.NewWeighted(memoryBytes), callsByNode: map[base.NodeID]*semaphore.Weighted{}}
+	for _, node := range nodes {
+		c.callsByNode[node] = semaphore.NewWeighted(maxCallsPerNode)
+	}
+	return c
 }
 
 // ReadRange is a repository.PackCacheFunc.
@@ -63,6 +70,10 @@ func (c *Client) selectNode(stored repository.PackRange) base.NodeID {
 
 func (c *Client) readWithinBlock(ctx context.Context, stored repository.PackRange, buffer []byte) bool {
 	node, memoryBytes := c.selectNode(stored), min(callOverheadBytes+copyCount*stored.Length, c.memoryBytes)
+	if c.callsByNode[node].Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer c.callsByNode[node].Release(1)
 	if c.memory.Acquire(ctx, memoryBytes) != nil {
 		return false
 	}

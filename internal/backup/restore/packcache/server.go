@@ -26,7 +26,7 @@ const (
 	maxBlockCount = 1 << 16
 )
 
-// Response answers the read of a range. IsPending means that its block is still being loaded.
+// Response answers the read of a range. IsPending means that the call must be repeated, as while its block is being loaded.
 type Response struct {
 	Data      []byte `json:",omitempty"`
 	IsPending bool   `json:",omitempty"`

@@ -47,6 +47,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [Leads on repeated recoveries, copies and restores](recovery-leads.md)
 - [The checksum decides what follows a recovery](partial-cuts.md)
 - [What limits snapshots and restores at 30 TB](requests-at-30-tb.md)
+- [A pack cache for restores, and what remains to do](pack-cache.md)
 - [Restore from checkpoints](checkpoints.md)
 - [Checks after a restore](checks-after-a-restore.md)
 - [Cuts after a restore](cuts-after-a-restore.md)

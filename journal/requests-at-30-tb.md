@@ -22,7 +22,7 @@ Times vary twofold, and counts are stable.
 | Rebuild of a node | 15 | 16 | 0 / 0 | 259 | Peers |
 
 Each hour, a node made 720 PUTs for recovery points (342 MB), uploaded 201 MB of merges, and read all of it back. It also made 720 GETs of `clusters/ID`, and 30 PUTs and about 450 GETs for witnesses and leases.
-The coordinator added 11,000 LISTs. A scrub after nine restores was stopped when it had read 2.3 times the stored bytes, which is unexplained.
+The coordinator added 11,000 LISTs. A scrub after nine restores was stopped when it had read 2.3 times the stored bytes, because of [bug 3183](bugs/3183-scrub-reread-the-source-of-each-restore.md).
 
 ## Estimated for 400 servers
 
@@ -45,7 +45,7 @@ At list prices, requests cost about $1,900 a month, and steady request rates are
 
 ## Options
 
-Steps 1 to 6 were prototyped behind switches, with packs in memory. The combined runs restored the expected contents. Of these, 0.4 takes only the first, in part.
+Steps 1 to 6 were prototyped behind switches, with packs in memory. The combined runs restored the expected contents. Of these, 0.4 takes the first in part, and [a pack cache](pack-cache.md) in place of steps 2 and 3.
 
 | Step | Measured alone |
 |---|---|

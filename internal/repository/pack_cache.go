@@ -7,7 +7,7 @@ import (
 )
 
 // maxCachedPieceBytes is the length up to which a piece costs more in requests than in bytes.
-const maxCachedPieceBytes = 1 << 20
+const maxCachedPieceBytes = 256 << 10
 
 // PackRange is Length stored bytes from Offset of the pack or shard table Name of SnapshotID, which has PackBytes.
 type PackRange struct {

@@ -24,25 +24,14 @@ type branchEntry struct {
 	listedTime time.Time
 }
 
-// getStartTimeline returns the timeline in which s began.
-func (s *series) getStartTimeline() string { return cmp.Or(s.Timeline, s.getClusterID()) }
-
-// getLastTimeline returns the timeline of the newest cut, or of the start.
-func (s *series) getLastTimeline() string {
-	if s.Head.Manifest == nil {
-		return s.getStartTimeline()
-	}
-	return s.Head.Manifest.GetTimeline()
-}
-
-func (c *cutFinder) getTimeline() string { return cmp.Or(c.timeline, c.current.getLastTimeline()) }
+func (c *cutFinder) getTimeline() string { return cmp.Or(c.timeline, c.getLastTimeline(c.current)) }
 
 // listBranches returns the timelines that follow the current one.
 func (c *cutFinder) listBranches() witness.Chain { return c.chain.ListBranches(c.getTimeline()) }
 
 // followsBranch reports whether the register leads to cut.
 func (c *cutFinder) followsBranch(cut repository.Manifest) bool {
-	branch, isFound := c.listBranches().FindTimeline(cut.GetTimeline())
+	branch, isFound := c.listBranches().FindTimeline(c.getCutTimeline(cut))
 	return isFound && cut.Generation >= branch.Generation
 }
 
@@ -53,7 +42,7 @@ func (c *cutFinder) isEarlierTimeline(id string) bool {
 
 // hasLaterTimeline reports whether the register leads to s.
 func (c *cutFinder) hasLaterTimeline(s *series) bool {
-	branch, isFound := c.listBranches().FindTimeline(s.getLastTimeline())
+	branch, isFound := c.listBranches().FindTimeline(c.getLastTimeline(s))
 	return isFound && s.Register == branch.Register
 }
 
@@ -63,6 +52,7 @@ func (c *cutFinder) updateChain(ctx context.Context) error {
 		err := c.readChain(ctx)
 		switch {
 		case err == nil, errors.Is(err, repository.ErrAccessDenied), errors.Is(err, base.ErrCorrupt) && c.Series == c.current.Series:
+			c.updateTimeline()
 			return nil
 		case ctx.Err() != nil:
 			return err
@@ -117,8 +107,8 @@ func (c *cutFinder) findBranch(ctx context.Context) (*transition, error) {
 			return nil, err
 		}
 	}
-	if c.hasReachedBranch && branches.HasTimeline(c.current.getLastTimeline()) {
-		return nil, fmt.Errorf("%w: series %s has cuts of timeline %s, which the register does not lead to; %s", repository.ErrAmbiguous, c.current.Series, c.current.getLastTimeline(), SkipAdvice)
+	if c.hasReachedBranch && c.current.Head.Number >= c.branchCut.SequenceNumber { // An earlier head is outdated.
+		return nil, fmt.Errorf("%w: series %s has cuts of timeline %s, which the register does not lead to; %s", repository.ErrAmbiguous, c.current.Series, c.getCutTimeline(c.branchCut), SkipAdvice)
 	}
 	if head := branches.GetHead(); head.ID != "" && head.ClusterID != c.current.getClusterID() && !c.Follows {
 		c.warnOnce("cluster %s continues the history, but has no cut of it yet", head.ClusterID)
@@ -153,7 +143,7 @@ func (c *cutFinder) findFirstSeries(ctx context.Context, branches witness.Chain)
 		return nil, fmt.Errorf("%w: series %s each have first cuts of timeline %s; choose one with --source-cluster", repository.ErrAmbiguous, joinIDs(candidates), branch.ID)
 	}
 	first := candidates[0]
-	if hasMoved := len(c.chain.ListRepositories(branch)) > 1; hasMoved && first.getStartTimeline() == branch.ID && first.Generation >= branch.Generation && len(first.Predecessors) > 0 {
+	if hasMoved := len(c.chain.ListRepositories(branch)) > 1; hasMoved && c.getStartTimeline(first) == branch.ID && first.Generation >= branch.Generation && len(first.Predecessors) > 0 {
 		parent := &first.Predecessors[0]
 		if known := c.graph.findSeries(parent.Series); parent.LastCut != "" && (known == nil || known.Head.LacksCut(parent.LastCut)) {
 			return nil, newMissingSeriesError(first, parent)
@@ -166,11 +156,11 @@ func (c *cutFinder) findFirstSeries(ctx context.Context, branches witness.Chain)
 func (c *cutFinder) findStepInto(ctx context.Context, s *series, branches witness.Chain) (*transition, error) {
 	branch, isOtherCluster := branches[0], branches[0].ClusterID != c.position.GetClusterID()
 	switch last := s.Head.Manifest; {
-	case s.getClusterID() != branch.ClusterID || s.Register != branch.Register || !s.hasCuts() || branches[1:].HasTimeline(s.getStartTimeline()):
+	case s.getClusterID() != branch.ClusterID || s.Register != branch.Register || !s.hasCuts() || branches[1:].HasTimeline(c.getStartTimeline(s)):
 		return nil, nil
-	case last == nil && s.getStartTimeline() != branch.ID && !isOtherCluster:
+	case last == nil && c.getStartTimeline(s) != branch.ID && !isOtherCluster:
 		return nil, nil
-	case last != nil && (!branches.HasTimeline(last.GetTimeline()) || last.Generation < branch.Generation):
+	case last != nil && (!branches.HasTimeline(c.getCutTimeline(*last)) || last.Generation < branch.Generation):
 		return nil, nil
 	}
 	step := &transition{next: s, generation: branch.Generation, isRecorded: true, branch: &branchEntry{timeline: branch.ID}}
@@ -180,22 +170,22 @@ func (c *cutFinder) findStepInto(ctx context.Context, s *series, branches witnes
 		step.origin = repository.Predecessor{Series: c.current.Series, Repository: c.chain.FindLastEntry(c.getTimeline()).Repository, LastCut: restored.ID}
 	}
 	var err error
-	if s.getStartTimeline() != branch.ID && s.Series != c.position.GetSeries() && branch.Cause != witness.CauseTakeOver {
-		step.branch.previous, err = s.store.source.FindLastCut(ctx, s.Series, func(cut repository.Manifest) bool { return !branches.HasTimeline(cut.GetTimeline()) })
+	if c.getStartTimeline(s) != branch.ID && s.Series != c.position.GetSeries() && branch.Cause != witness.CauseTakeOver {
+		step.branch.previous, err = s.store.source.FindLastCut(ctx, s.Series, func(cut repository.Manifest) bool { return !branches.HasTimeline(c.getCutTimeline(cut)) })
 	}
 	if isOtherCluster {
 		step.branch.listedTime = c.findListedTime(step, branch)
 	}
-	if err != nil || s.getLastTimeline() == branch.ID {
+	if err != nil || c.getLastTimeline(s) == branch.ID {
 		return step, err
 	}
 	// The series can have gone from an earlier timeline directly to a later one.
 	for reader := step.newReader(c.position); ; {
 		cut, err := reader.ReadCut(ctx)
 		switch {
-		case err != nil || cut == nil || branches[1:].HasTimeline(cut.GetTimeline()):
+		case err != nil || cut == nil || branches[1:].HasTimeline(c.getCutTimeline(*cut)):
 			return nil, err
-		case cut.GetTimeline() == branch.ID && cut.Generation >= branch.Generation:
+		case c.getCutTimeline(*cut) == branch.ID && cut.Generation >= branch.Generation:
 			return step, nil
 		}
 	}

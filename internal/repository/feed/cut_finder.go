@@ -24,8 +24,9 @@ type cutFinder struct {
 	// chain is the register of current. timeline is that of the cuts that the feed lists, or empty before the first cut of a chosen series.
 	chain    witness.Chain
 	timeline string
-	// hasReachedBranch is set once reader has returned a cut of a later timeline, which the feed has not listed.
+	// hasReachedBranch is set once reader has returned a cut of a later timeline, which the feed has not listed. That is branchCut.
 	hasReachedBranch bool
+	branchCut        repository.Manifest
 	// entry is the step by which the feed has entered current.
 	entry transition
 	// listedTime is that of the branchEntry that the feed has passed since position. Run clears it.
@@ -61,8 +62,8 @@ func newCutFinder(ctx context.Context, options Options) (c *cutFinder, err error
 	if first == nil {
 		return nil, fmt.Errorf("%w: it has no statement of series %s, as after release 0.1, which recorded no sequence of cuts", repository.ErrSequenceMissing, options.From.GetSeries())
 	}
-	c.current, c.timeline = first, options.From.GetTimeline()
-	if options.Series != "" && options.Series != first.Series || options.To != nil && options.To.GetTimeline() != c.timeline {
+	c.current, c.timeline = first, c.getCutTimeline(options.From)
+	if options.Series != "" && options.Series != first.Series || options.To != nil && c.getCutTimeline(*options.To) != c.timeline {
 		if err := c.updateChain(ctx); err != nil {
 			return nil, err
 		}
@@ -74,7 +75,7 @@ func newCutFinder(ctx context.Context, options Options) (c *cutFinder, err error
 		// A record of the order of two series counts before their clocks.
 		last := c.graph.findSeries(to.GetSeries())
 		isEarlier := to.Precedes(options.From) && (last == nil || last.Series == first.Series || !c.graph.listAncestors(last)[first.Series])
-		if isEarlier && !c.followsBranch(*to) || c.isEarlierTimeline(to.GetTimeline()) {
+		if isEarlier && !c.followsBranch(*to) || c.isEarlierTimeline(c.getCutTimeline(*to)) {
 			return nil, fmt.Errorf("--from %s was cut after --to %s", options.From.ID, to.ID)
 		}
 		c.chosenIDs = append(c.chosenIDs, to.GetSeries())
@@ -94,7 +95,7 @@ func (c *cutFinder) needsChoice(id string) bool {
 		return !slices.ContainsFunc(c.chain, func(entry witness.Timeline) bool { return entry.ClusterID == id })
 	}
 	isOlder := named.hasCuts() && !named.getLastTime().After(c.position.CutTime) && !c.graph.listAncestors(named)[first.Series] && named.Time.Before(first.Time)
-	isSuperseded := named.Register == "" && c.isEarlierTimeline(named.getLastTimeline())
+	isSuperseded := named.Register == "" && c.isEarlierTimeline(c.getLastTimeline(named))
 	return !isOlder && !isSuperseded && !c.hasLaterTimeline(named)
 }
 
@@ -142,7 +143,7 @@ func (c *cutFinder) enterSeries(ctx context.Context, step transition) error {
 // planChoice sets chosen, unless the feed has reached each of chosenIDs, or the register leads towards the first.
 func (c *cutFinder) planChoice(ctx context.Context) error {
 	for ; len(c.chosenIDs) > 0; c.chosenIDs = c.chosenIDs[1:] {
-		if isEnd := c.To != nil && len(c.chosenIDs) == 1; isEnd && c.To.GetTimeline() != c.getTimeline() {
+		if isEnd := c.To != nil && len(c.chosenIDs) == 1; isEnd && c.getCutTimeline(*c.To) != c.getTimeline() {
 			if err := c.updateChain(ctx); err != nil || c.followsBranch(*c.To) {
 				return err
 			}
@@ -196,17 +197,20 @@ func (c *cutFinder) readCut(ctx context.Context, read func(context.Context) (*re
 			return c.searchCut(ctx)
 		case next.Generation < c.entry.generation:
 			continue
-		case c.timeline != "" && next.GetTimeline() != c.timeline:
+		case c.timeline != "" && c.getCutTimeline(*next) != c.timeline:
 			if err := c.updateChain(ctx); err != nil {
 				return nil, err
 			}
-			c.hasReachedBranch = c.listBranches().HasTimeline(next.GetTimeline())
-			if c.hasReachedBranch || c.position.GetSeries() != c.current.Series && c.isEarlierTimeline(next.GetTimeline()) {
+			if c.getCutTimeline(*next) == c.timeline {
+				break // The register has shown that next or the position is a cut of release 0.3.1 in a branch.
+			}
+			c.hasReachedBranch, c.branchCut = c.listBranches().HasTimeline(c.getCutTimeline(*next)), *next
+			if c.hasReachedBranch || c.position.GetSeries() != c.current.Series && c.isEarlierTimeline(c.getCutTimeline(*next)) {
 				continue
 			}
 			c.hasPassedRollback = true
 		}
-		c.timeline = next.GetTimeline()
+		c.timeline = c.getCutTimeline(*next)
 		return next, nil
 	}
 	return nil, nil
@@ -246,7 +250,7 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 			return nil, err
 		}
 		next, err := c.readCut(ctx, c.reader.ReadCut)
-		if next != nil || err != nil || c.To != nil && len(c.chosenIDs) == 0 {
+		if next != nil || err != nil || c.To != nil && len(c.chosenIDs) == 0 && (!c.hasReachedBranch || !c.followsBranch(*c.To)) {
 			return next, err
 		}
 		if c.chosen != nil && !c.hasReachedBranch {
@@ -285,6 +289,6 @@ func (c *cutFinder) searchCut(ctx context.Context) (*repository.Manifest, error)
 // listSeries returns the other series that isSelected accepts, without those that only the register may lead to.
 func (c *cutFinder) listSeries(isSelected func(*series) bool) []*series {
 	return slices.DeleteFunc(slices.Clone(c.graph), func(s *series) bool {
-		return s.Series == c.current.Series || c.hasLaterTimeline(s) && s.getStartTimeline() != c.getTimeline() || !isSelected(s)
+		return s.Series == c.current.Series || c.hasLaterTimeline(s) && c.getStartTimeline(s) != c.getTimeline() || !isSelected(s)
 	})
 }

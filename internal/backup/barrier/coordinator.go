@@ -21,6 +21,8 @@ type Plan struct {
 	// KnownLeaders holds the last known leader of shard i+1 at index i. It only serves to name the
 	// node at fault, and may be nil.
 	KnownLeaders []base.NodeID
+	// ListReplicas, unless nil, returns the nodes that probably have a replica of shard. It only serves to find a new leader sooner.
+	ListReplicas func(shard base.ShardID) []base.NodeID
 	// AfterIndexes holds Leadership.AfterIndex of shard i+1 at index i. It may be nil.
 	AfterIndexes []uint64
 	// ExportPlan is passed to each member's export. It is opaque to this package.

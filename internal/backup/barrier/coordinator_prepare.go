@@ -13,7 +13,9 @@ const (
 	// prepareTimeout counts from when the members' budgets allow a hold.
 	prepareTimeout    = time.Second
 	discoveryInterval = 100 * time.Millisecond
-	minProbeInterval  = 20 * time.Millisecond
+	// leaderSearchInterval separates the questions to the replicas of the shards that have no leader, between two rounds of discovery.
+	leaderSearchInterval = 20 * time.Millisecond
+	minProbeInterval     = 20 * time.Millisecond
 	// A probe must take at most three quarters of the hold timeout. After slowProbeDelay, that is the longest hold timeout.
 	// After anyProbeDelay there is no limit if different nodes have been slow. The cause is then the load, and the holds will remove much of that.
 	slowProbeDelay = 150 * time.Millisecond
@@ -39,6 +41,8 @@ type prepareState struct {
 	// sets is nil if claims has changed since the last probe.
 	sets           *replicaSets
 	firstProbeTime time.Duration
+	// discoveryTime is when the last round of KindPrepare was sent to all candidates.
+	discoveryTime time.Duration
 	// slowestRoundTrip is that of the probes.
 	slowestRoundTrip time.Duration
 	// probeDelays has the longest probe that each leader has delayed beyond the first limit.
@@ -65,6 +69,8 @@ func (c *Coordinator) startRound(now time.Duration) {
 	switch {
 	case now >= c.holdTime+prepareTimeout:
 		c.abort(c.explainPrepareTimeout())
+	case c.isDiscovering && c.claimedShardCount < len(c.claims) && now < c.discoveryTime+discoveryInterval:
+		c.searchLeaders(now)
 	case mayRediscover && (c.claimedShardCount < len(c.claims) || hasProbeFailed):
 		c.sendPrepare(now)
 	default:
@@ -79,8 +85,34 @@ func (c *Coordinator) sendPrepare(now time.Duration) {
 	} else if c.round > 1 {
 		c.addDetours()
 	}
-	c.isDiscovering, c.deadline = true, now+discoveryInterval
-	c.sendRequest(Message{Kind: KindPrepare, Round: c.round, Generation: c.plan.Generation, HoldTimeout: c.plan.HoldTimeout}, nil)
+	c.isDiscovering, c.discoveryTime, c.deadline = true, now, now+discoveryInterval
+	if c.probe == nil && c.plan.ListReplicas != nil && !c.plan.Attempt.IsLegacy {
+		c.deadline = now + 2*leaderSearchInterval
+	}
+	c.sendRequest(c.describePrepare(), nil)
+}
+
+func (c *Coordinator) describePrepare() Message {
+	return Message{Kind: KindPrepare, Round: c.round, Generation: c.plan.Generation, HoldTimeout: c.plan.HoldTimeout}
+}
+
+// searchLeaders asks again those replicas of the shards without a leader that have reported. In a large cluster some
+// leadership is nearly always being handed over, and that takes much less than discoveryInterval.
+func (c *Coordinator) searchLeaders(now time.Duration) {
+	c.deadline = min(now+leaderSearchInterval, c.discoveryTime+discoveryInterval)
+	if c.plan.ListReplicas == nil || c.plan.Attempt.IsLegacy || 2*c.claimedShardCount < len(c.claims) {
+		return
+	}
+	isAsked := map[base.NodeID]bool{}
+	for index, current := range c.claims {
+		if current.member == nil {
+			for _, node := range c.plan.ListReplicas(base.ShardID(index + 1)) {
+				isAsked[node] = !c.isSilent(node)
+			}
+		}
+	}
+	c.round++
+	c.sendRequestTo(c.describePrepare(), nil, func(node base.NodeID) bool { return isAsked[node] })
 }
 
 func (c *Coordinator) sendProbe(now time.Duration) {
@@ -232,7 +264,7 @@ func (c *Coordinator) summarizePrepare() {
 	timing := c.getPhaseTiming()
 	timing.summarize(c.reportTimes)
 	delays := maps.Clone(c.probeDelays)
-	if index := slices.IndexFunc(c.plan.KnownLeaders, c.isSilent); index >= 0 && c.round > 2 {
+	if index := slices.IndexFunc(c.plan.KnownLeaders, c.isSilent); index >= 0 && c.firstProbeTime-timing.StartTime > discoveryInterval {
 		delays[c.plan.KnownLeaders[index]] = c.firstProbeTime - timing.StartTime
 	}
 	for _, report := range timing.Slowest {

@@ -166,6 +166,16 @@ func TestLeaderWithStaleReadsIsAwaitedForMostOfTheHold(t *testing.T) {
 	}
 }
 
+func TestPrepareFindsTheSuccessorOfAHandOverSoon(t *testing.T) {
+	c := newReplicatedCluster(t, treeServerCount, 3)
+	c.plan.ListReplicas = func(shard base.ShardID) []base.NodeID { return c.peers[base.NodeID(shard)] }
+	delete(c.getServer(lateID).terms, base.ShardID(lateID))
+	c.schedule(30*time.Millisecond, func() { c.electLeader(lateID+1, base.ShardID(lateID), true) })
+	if startTime := c.expectSuccess().Phases[1].StartTime; startTime >= discoveryInterval*2/3 {
+		t.Errorf("ACQUIRE started after %v, expected well before the next round of discovery", startTime)
+	}
+}
+
 func TestTagsCarryTheHoldAroundTheRelays(t *testing.T) {
 	c := newReplicatedCluster(t, treeServerCount, 3)
 	c.intercept = func(_ base.NodeID, send Send) time.Duration {

@@ -209,7 +209,7 @@ func (r *attemptRunner) startBarrier() {
 		Attempt: barrier.AttemptID{Term: r.config.Term, Number: r.getAttempt().Number, Coordinator: r.config.Node, IsRecoveryPoint: r.point != nil, Checksum: r.cluster.Checksum,
 			IsLegacy: !r.cluster.Version.Supports(base.FeatureStandIns)},
 		Generation: r.cluster.Generation, ShardCount: r.cluster.ShardCount, AfterIndexes: r.afterIndexes, ExportPlan: exportPlan,
-		Candidates: r.retries.orderCandidates(r.cluster.Candidates), KnownLeaders: r.cluster.KnownLeaders,
+		Candidates: r.retries.orderCandidates(r.cluster.Candidates), KnownLeaders: r.cluster.KnownLeaders, ListReplicas: r.cluster.ListReplicas,
 		HoldTimeout: time.Duration(settings.HoldTimeout), ExportTimeout: time.Duration(settings.ExportTimeout), MaxFlatFanOut: settings.MaxFlatFanOut,
 	})
 	r.step, r.coordinator = stepBarrier, coordinator

@@ -24,7 +24,9 @@ const (
 	// A repeated read has no reservation of memory, so its values may grow only by this factor and size.
 	repeatedReadGrowthFactor, repeatedReadGrowthBytes = 2, 16 << 10
 	readsPerReservation, operationChunkBytes          = 1 << 10, 4 << 10
-	staleReadPollInterval                             = 200 * time.Microsecond
+	// requiredRepeatTimeout bounds the views of a read whose probes time out, while a cut depends on that read.
+	requiredRepeatTimeout = 500 * time.Millisecond
+	staleReadPollInterval = 200 * time.Microsecond
 )
 
 var (
@@ -33,6 +35,20 @@ var (
 		Help: "Plain reads during whose quorum check a barrier began, by whether they took their view again.",
 	}, []string{"outcome"})
 	repeatedViewCounter, keptViewCounter = staleViewCounter.WithLabelValues("repeated"), staleViewCounter.WithLabelValues("kept")
+	failedRepeatCounter                  = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stillpoint_stale_view_failures_total",
+		Help: "Second views that a plain read could not use, by cause.",
+	}, []string{"cause"})
+)
+
+// repeatFailure says why a read cannot use its second view. It is empty if the read can.
+type repeatFailure string
+
+const (
+	repeatLostLeadership repeatFailure = "leadership"
+	repeatUndecided      repeatFailure = "undecided"
+	repeatTooLarge       repeatFailure = "size"
+	repeatOvertaken      repeatFailure = "successor"
 )
 
 // SuccessorFinder knows the requests that follow one read on its connection.
@@ -57,6 +73,8 @@ type viewEpochs struct {
 	all []*viewEpoch
 	// keptHoldCount is the number of the last hold across which a read has kept its view.
 	keptHoldCount uint64
+	// requiredHoldCount is the last argument of RequireRepeatedViews.
+	requiredHoldCount atomic.Uint64
 }
 
 // pendingRead is what a read keeps from its first view until it has finished.
@@ -146,6 +164,12 @@ func (s *Service) startEpoch(holdCount uint64) *viewEpoch {
 	return started
 }
 
+// RequireRepeatedViews says that this node was late for the hold with holdNumber. A read whose second view times out in a
+// probe then tries again, because its first view would abort the cut.
+func (s *Service) RequireRepeatedViews(holdNumber uint64) {
+	s.epochs.requiredHoldCount.Store(holdNumber)
+}
+
 // WaitForReads blocks until the reads that began before the hold with holdNumber have finished, and reports
 // whether they all agree with its marks. If not, or if ctx ends first, those marks belong to a cut only if
 // the hold began before its instant, so no follower may stand in for this node.
@@ -173,7 +197,7 @@ func (s *Service) finishRead(request *Request) {
 		return
 	}
 	go func() {
-		if s.tryRepeatRead(request) {
+		if s.repeatRead(request) {
 			repeatedViewCounter.Inc()
 		} else if !s.isViewAtMark(request) { // RecordMarks may have run since.
 			keptViewCounter.Inc()
@@ -208,13 +232,26 @@ func (s *Service) isViewAtMark(request *Request) bool {
 	return mark != nil && *mark == holdMark{s.host.GetHoldCount(), request.read.viewIndex}
 }
 
-// tryRepeatRead reports whether it has given request the replies of a view that is not stale. Its replies are
+// repeatRead reports whether it has given request the replies of a view that is not stale. Its replies are
 // linearizable, and in the order of its connection, in either case.
-func (s *Service) tryRepeatRead(request *Request) (isRepeated bool) {
+func (s *Service) repeatRead(request *Request) (isRepeated bool) {
+	for deadline := time.Now().Add(requiredRepeatTimeout); ; time.Sleep(outcomePollInterval) {
+		failure := s.tryRepeatRead(request)
+		if failure == "" {
+			return true
+		}
+		failedRepeatCounter.WithLabelValues(string(failure)).Inc()
+		if failure != repeatUndecided || s.epochs.requiredHoldCount.Load() != s.host.GetHoldCount() || time.Now().After(deadline) {
+			return false
+		}
+	}
+}
+
+func (s *Service) tryRepeatRead(request *Request) repeatFailure {
 	holdCount := s.host.GetHoldCount()
 	local, term, err := s.getServingShard(request.Group)
 	if err != nil || term != request.confirmation.Term {
-		return false
+		return repeatLostLeadership
 	}
 	formerReplies, repeated := EncodeReplies(request.Replies), Request{}
 	for decoder := base.NewDecoder(request.read.operations); decoder.Len() > 0; {
@@ -226,21 +263,26 @@ func (s *Service) tryRepeatRead(request *Request) (isRepeated bool) {
 	} else {
 		err = takeValues(local, term, &repeated, new(submission), replyBudget(maxBytes), false)
 	}
-	if err != nil || hasErrorReply(repeated.Replies) {
-		return false
+	if err != nil {
+		return repeatUndecided
+	} else if hasErrorReply(repeated.Replies) {
+		return repeatTooLarge
 	}
 	// The gate can be open again, so the view can have a later write of the connection, or be newer than that of a later read.
 	if request.Successors != nil {
 		hasRead, hasWrite := request.Successors.FindSuccessors(repeated.Operations)
 		if hasWrite || hasRead && !bytes.Equal(EncodeReplies(repeated.Replies), formerReplies) {
-			return false
+			return repeatOvertaken
 		}
 	}
 	if s.confirmTerms([]*multiraft.Confirmation{{Group: request.Group, Term: term}}) != nil {
-		return false
+		return repeatLostLeadership
 	}
 	request.Replies = append(request.Replies[:0], repeated.Replies...)
-	return holdCount == s.host.GetHoldCount()
+	if holdCount != s.host.GetHoldCount() {
+		return repeatUndecided
+	}
+	return ""
 }
 
 func hasErrorReply(replies []Reply) bool {

@@ -202,9 +202,6 @@ func (m *member) ReleasePin() {
 
 func (m *member) StartValidation(action barrier.Validate) {
 	holdNumber := m.holdNumber
-	if action.ChecksReads {
-		m.config.Store.RequireRepeatedViews(holdNumber)
-	}
 	go func() {
 		result := barrier.Validation{Errors: m.confirmLeaderships(action)}
 		if action.ChecksReads {

@@ -24,9 +24,7 @@ const (
 	// A repeated read has no reservation of memory, so its values may grow only by this factor and size.
 	repeatedReadGrowthFactor, repeatedReadGrowthBytes = 2, 16 << 10
 	readsPerReservation, operationChunkBytes          = 1 << 10, 4 << 10
-	// requiredRepeatTimeout bounds the views of a read whose probes time out, while a cut depends on that read.
-	requiredRepeatTimeout = 500 * time.Millisecond
-	staleReadPollInterval = 200 * time.Microsecond
+	staleReadPollInterval                             = 200 * time.Microsecond
 )
 
 var (
@@ -37,7 +35,7 @@ var (
 	repeatedViewCounter, keptViewCounter = staleViewCounter.WithLabelValues("repeated"), staleViewCounter.WithLabelValues("kept")
 	failedRepeatCounter                  = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stillpoint_stale_view_failures_total",
-		Help: "Second views that a plain read could not use, by cause.",
+		Help: "Plain reads that kept their first view, by why they could not use a second one.",
 	}, []string{"cause"})
 )
 
@@ -73,8 +71,6 @@ type viewEpochs struct {
 	all []*viewEpoch
 	// keptHoldCount is the number of the last hold across which a read has kept its view.
 	keptHoldCount uint64
-	// requiredHoldCount is the last argument of RequireRepeatedViews.
-	requiredHoldCount atomic.Uint64
 }
 
 // pendingRead is what a read keeps from its first view until it has finished.
@@ -164,12 +160,6 @@ func (s *Service) startEpoch(holdCount uint64) *viewEpoch {
 	return started
 }
 
-// RequireRepeatedViews says that this node was late for the hold with holdNumber. A read whose second view times out in a
-// probe then tries again, because its first view would abort the cut.
-func (s *Service) RequireRepeatedViews(holdNumber uint64) {
-	s.epochs.requiredHoldCount.Store(holdNumber)
-}
-
 // WaitForReads blocks until the reads that began before the hold with holdNumber have finished, and reports
 // whether they all agree with its marks. If not, or if ctx ends first, those marks belong to a cut only if
 // the hold began before its instant, so no follower may stand in for this node.
@@ -197,10 +187,11 @@ func (s *Service) finishRead(request *Request) {
 		return
 	}
 	go func() {
-		if s.repeatRead(request) {
+		if failure := s.tryRepeatRead(request); failure == "" {
 			repeatedViewCounter.Inc()
 		} else if !s.isViewAtMark(request) { // RecordMarks may have run since.
 			keptViewCounter.Inc()
+			failedRepeatCounter.WithLabelValues(string(failure)).Inc()
 			s.epochs.mutex.Lock()
 			s.epochs.keptHoldCount = s.host.GetHoldCount()
 			s.epochs.mutex.Unlock()
@@ -232,21 +223,8 @@ func (s *Service) isViewAtMark(request *Request) bool {
 	return mark != nil && *mark == holdMark{s.host.GetHoldCount(), request.read.viewIndex}
 }
 
-// repeatRead reports whether it has given request the replies of a view that is not stale. Its replies are
+// tryRepeatRead gives request the replies of a view that is not stale, unless it returns a failure. Its replies are
 // linearizable, and in the order of its connection, in either case.
-func (s *Service) repeatRead(request *Request) (isRepeated bool) {
-	for deadline := time.Now().Add(requiredRepeatTimeout); ; time.Sleep(outcomePollInterval) {
-		failure := s.tryRepeatRead(request)
-		if failure == "" {
-			return true
-		}
-		failedRepeatCounter.WithLabelValues(string(failure)).Inc()
-		if failure != repeatUndecided || s.epochs.requiredHoldCount.Load() != s.host.GetHoldCount() || time.Now().After(deadline) {
-			return false
-		}
-	}
-}
-
 func (s *Service) tryRepeatRead(request *Request) repeatFailure {
 	holdCount := s.host.GetHoldCount()
 	local, term, err := s.getServingShard(request.Group)

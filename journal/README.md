@@ -6,6 +6,7 @@ Each file records one decision: the problem, the options with their figures, and
 ## The barrier
 
 - [A barrier in which followers stand in](stand-in-barrier.md)
+- [The main job on 400 servers, with stand-ins and hand-overs](main-job-with-stand-ins.md)
 - [Reads beside a late leader](reads-beside-a-late-leader.md)
 - [The barrier's messages, blame and retries](barrier-protocol.md)
 - [The barrier at 400 and 1,000 processes](barrier-scale.md)

@@ -21,7 +21,7 @@ import (
 
 func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	t.Parallel()
-	running := clustertest.Start(t, devcluster.Options{NodeCount: 6, ShardCount: 60, ZoneCount: 3})
+	running := clustertest.Start(t, devcluster.Options{NodeCount: 6, ShardCount: 60, ZoneCount: 3}, "faults")
 	coordinator, client := running.FindCoordinator(), running.NewClient()
 	page := openConsole(t, coordinator.AdminAddress)
 	page.waitUntil(`getText("#history").includes("No attempts") && count(".node.up") === 6 && count("#error[hidden]") === 1`)
@@ -43,15 +43,11 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		running.MustCreateSnapshot()
 	}
-	// A recovery point would mark the paused node as slow before the snapshot, which then has no failed attempt.
-	running.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
-	time.Sleep(2 * time.Second)
+	// A node that is paused before the attempt can lose its shards in PREPARE, which fails nothing.
 	slow := running.Nodes()[(coordinator.Index+1)%6]
-	slow.Pause()
+	running.SetFaultPoints(slow, fault.Point{Name: "snapshot.member.acquire", Action: fault.ActionFreeze, Duration: 2 * time.Second, TriggerLimit: 1})
 	_, err := running.Run(clustertest.NewContext(t), "snapshot", "create", "--admin", coordinator.AdminAddress)
 	running.Must(err)
-	slow.Resume()
-	running.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "5s")
 	time.Sleep(4 * time.Second)
 	running.MustCreateSnapshot()
 	time.Sleep(3 * time.Second)

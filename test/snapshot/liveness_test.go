@@ -109,7 +109,7 @@ func (c testCluster) moveReplica(ctx context.Context, shard devcluster.Shard, is
 
 func TestSnapshotsCompleteDuringContinuousMoves(t *testing.T) {
 	t.Parallel()
-	const moverCount, snapshotCount = 3, 10
+	const moverCount, snapshotCount = 3, 70 // At least 200 ms separate two cuts, so the moves run for 14 s or more.
 	c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 12})
 	ctx, stop := context.WithCancel(t.Context())
 	var movers sync.WaitGroup

@@ -11,11 +11,14 @@ import (
 
 const (
 	// prepareTimeout counts from when the members' budgets allow a hold.
-	prepareTimeout    = time.Second
-	discoveryInterval = 100 * time.Millisecond
+	prepareTimeout = time.Second
+	// Rounds of discovery are discoveryInterval apart, or discoveryIntervalPerNode for each candidate if that is more.
+	discoveryInterval, discoveryIntervalPerNode = 100 * time.Millisecond, 400 * time.Microsecond
 	// leaderSearchInterval separates the questions to the replicas of the shards that have no leader, between two rounds of discovery.
 	leaderSearchInterval = 20 * time.Millisecond
-	minProbeInterval     = 20 * time.Millisecond
+	// maxSearchedShardCount bounds the shards of such a question, unless a fiftieth of all is more.
+	maxSearchedShardCount = 64
+	minProbeInterval      = 20 * time.Millisecond
 	// A probe must take at most three quarters of the hold timeout. After slowProbeDelay, that is the longest hold timeout.
 	// After anyProbeDelay there is no limit if different nodes have been slow. The cause is then the load, and the holds will remove much of that.
 	slowProbeDelay = 150 * time.Millisecond
@@ -69,13 +72,29 @@ func (c *Coordinator) startRound(now time.Duration) {
 	switch {
 	case now >= c.holdTime+prepareTimeout:
 		c.abort(c.explainPrepareTimeout())
-	case c.isDiscovering && c.claimedShardCount < len(c.claims) && now < c.discoveryTime+discoveryInterval:
+	case c.isDiscovering && c.claimedShardCount < len(c.claims) && c.areReportsArriving(now):
+		c.deadline = now + leaderSearchInterval
+	case c.isDiscovering && c.claimedShardCount < len(c.claims) && now < c.discoveryTime+c.getDiscoveryInterval():
 		c.searchLeaders(now)
 	case mayRediscover && (c.claimedShardCount < len(c.claims) || hasProbeFailed):
 		c.sendPrepare(now)
 	default:
 		c.sendProbe(now)
 	}
+}
+
+// areReportsArriving reports whether a repeated request would only add to the work of a busy coordinator.
+func (c *Coordinator) areReportsArriving(now time.Duration) bool {
+	count := len(c.reportTimes)
+	return count > 0 && now < c.status.Phases[0].StartTime+c.reportTimes[count-1].Duration+leaderSearchInterval/2
+}
+
+func (c *Coordinator) getDiscoveryInterval() time.Duration {
+	return max(discoveryInterval, time.Duration(len(c.members))*discoveryIntervalPerNode)
+}
+
+func (c *Coordinator) canSearchLeaders() bool {
+	return c.probe == nil && c.plan.ListReplicas != nil && !c.plan.Attempt.IsLegacy
 }
 
 func (c *Coordinator) sendPrepare(now time.Duration) {
@@ -85,11 +104,30 @@ func (c *Coordinator) sendPrepare(now time.Duration) {
 	} else if c.round > 1 {
 		c.addDetours()
 	}
-	c.isDiscovering, c.discoveryTime, c.deadline = true, now, now+discoveryInterval
-	if c.probe == nil && c.plan.ListReplicas != nil && !c.plan.Attempt.IsLegacy {
-		c.deadline = now + 2*leaderSearchInterval
+	c.isDiscovering, c.discoveryTime, c.deadline = true, now, now+c.getDiscoveryInterval()
+	if !c.canSearchLeaders() {
+		c.sendRequest(c.describePrepare(), nil)
+		return
 	}
-	c.sendRequest(c.describePrepare(), nil)
+	c.deadline = now + 2*leaderSearchInterval
+	isAsked := func(base.NodeID) bool { return true }
+	if len(c.reportTimes) > 0 {
+		isReplica := c.findReplicasWithoutLeader()
+		isAsked = func(node base.NodeID) bool { return isReplica[node] || c.isSilent(node) }
+	}
+	c.sendRequestTo(c.describePrepare(), nil, isAsked)
+}
+
+func (c *Coordinator) findReplicasWithoutLeader() map[base.NodeID]bool {
+	isReplica := map[base.NodeID]bool{}
+	for index, current := range c.claims {
+		if current.member == nil {
+			for _, node := range c.plan.ListReplicas(base.ShardID(index + 1)) {
+				isReplica[node] = true
+			}
+		}
+	}
+	return isReplica
 }
 
 func (c *Coordinator) describePrepare() Message {
@@ -99,20 +137,13 @@ func (c *Coordinator) describePrepare() Message {
 // searchLeaders asks again those replicas of the shards without a leader that have reported. In a large cluster some
 // leadership is nearly always being handed over, and that takes much less than discoveryInterval.
 func (c *Coordinator) searchLeaders(now time.Duration) {
-	c.deadline = min(now+leaderSearchInterval, c.discoveryTime+discoveryInterval)
-	if c.plan.ListReplicas == nil || c.plan.Attempt.IsLegacy || 2*c.claimedShardCount < len(c.claims) {
+	c.deadline = min(now+leaderSearchInterval, c.discoveryTime+c.getDiscoveryInterval())
+	if unclaimedCount := len(c.claims) - c.claimedShardCount; !c.canSearchLeaders() || unclaimedCount > max(len(c.claims)/50, maxSearchedShardCount) {
 		return
 	}
-	isAsked := map[base.NodeID]bool{}
-	for index, current := range c.claims {
-		if current.member == nil {
-			for _, node := range c.plan.ListReplicas(base.ShardID(index + 1)) {
-				isAsked[node] = !c.isSilent(node)
-			}
-		}
-	}
+	isReplica := c.findReplicasWithoutLeader()
 	c.round++
-	c.sendRequestTo(c.describePrepare(), nil, func(node base.NodeID) bool { return isAsked[node] })
+	c.sendRequestTo(c.describePrepare(), nil, func(node base.NodeID) bool { return isReplica[node] && !c.isSilent(node) })
 }
 
 func (c *Coordinator) sendProbe(now time.Duration) {

@@ -166,14 +166,20 @@ func (m *Message) readExtension(decoder *base.Decoder) {
 	for index := range m.Assignments {
 		m.Assignments[index].ClockOffset = ClockOffset{IsKnown: decoder.ReadUint8() != 0, Duration: time.Duration(decoder.ReadVarint())}
 	}
+	voters := make([]base.ReplicaID, 0, 8)
 	for index := range m.Leaderships {
 		membership := &m.Leaderships[index].Membership
 		membership.HighestReplica = base.ReplicaID(decoder.ReadUvarint())
 		for setIndex := range membership.VoterSets {
-			count := decoder.ReadCount()
-			membership.VoterSets[setIndex] = slices.Grow(membership.VoterSets[setIndex], count)
-			for range count {
-				membership.VoterSets[setIndex] = append(membership.VoterSets[setIndex], base.NewReplicaID(uint32(decoder.ReadUvarint()), readNode(decoder)))
+			voters = voters[:0]
+			for range decoder.ReadCount() {
+				voters = append(voters, base.NewReplicaID(uint32(decoder.ReadUvarint()), readNode(decoder)))
+			}
+			// Neighbouring shards mostly have the same voters, and the coordinator decodes every shard twice.
+			if previous := m.Leaderships[max(index-1, 0)].Membership.VoterSets[setIndex]; slices.Equal(voters, previous) {
+				membership.VoterSets[setIndex] = previous
+			} else if len(voters) > 0 {
+				membership.VoterSets[setIndex] = slices.Clone(voters)
 			}
 		}
 	}
@@ -184,7 +190,9 @@ func (m *Message) readExtension(decoder *base.Decoder) {
 			m.LogSequences[node] = decoder.ReadUvarint()
 		}
 	}
-	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+	responseCount := decoder.ReadCount()
+	m.Responses = slices.Grow(m.Responses, min(responseCount, 64))
+	for ; responseCount > 0 && decoder.Err() == nil; responseCount-- {
 		encoded := decoder.ReadBytes()
 		if m.Kind != KindBatch || len(encoded) < 2 || Kind(encoded[1]) == KindBatch {
 			decoder.Fail("nested response")

@@ -62,6 +62,7 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 	}
 	switch item.kind {
 	case itemRaft:
+		c.relief.observeMessage(item.group, message)
 		r.receiveMessage(message)
 	case itemTermQuery:
 		r.quorumChecks.handleTermQuery(from, item)

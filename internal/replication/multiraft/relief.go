@@ -34,6 +34,9 @@ const (
 	// No barrier waits for a sync, so coordinatorSlowDiskTime applies while syncs are most of the delay.
 	coordinatorSlowTime     = 1500 * time.Millisecond
 	coordinatorSlowDiskTime = 10 * time.Second
+	// A node that has relieved the coordinator keeps that role for coordinatorTenure. If the role itself makes a node
+	// slow, it would otherwise circle among the voters, and no long command would finish.
+	coordinatorTenure = 2 * time.Minute
 
 	// A successor has room while the delay of the leader is at least roomDelayRatio times its own.
 	roomDelayRatio = 2
@@ -122,6 +125,8 @@ type reliefPolicy struct {
 	peakLoad int64
 	// moveTime is when the node last passed a leadership on.
 	moveTime time.Duration
+	// tenureEndTime is when the node may pass on the system group that a slow node has given it.
+	tenureEndTime time.Duration
 	// waitDeadline is when the moves stop waiting for SuspendChanges, or 0 if none waits.
 	waitDeadline time.Duration
 }
@@ -324,7 +329,7 @@ func (r *reliefPolicy) planMoves() (moves []reliefMove) {
 		case !replica.isLeader() || !replica.leadership.canTransfer():
 		case replica.group == base.SystemGroup:
 			isDue := c.isExpired(r.stateTime, coordinatorSlowDiskTime) || c.isExpired(r.stateTime, coordinatorSlowTime) && 3*r.syncs.median < 2*r.getDelay()
-			isDue = isDue && r.lateTickCount > 0 && c.isExpired(replica.leadership.electionTime, coordinatorSlowTime)
+			isDue = isDue && r.lateTickCount > 0 && c.now >= r.tenureEndTime && c.isExpired(replica.leadership.electionTime, coordinatorSlowTime)
 			if successor := r.findFastestSuccessor(replica); isDue && successor != 0 {
 				moves = append(moves, reliefMove{replica, successor})
 			}
@@ -342,6 +347,13 @@ func (r *reliefPolicy) planMoves() (moves []reliefMove) {
 		}
 	}
 	return moves
+}
+
+// observeMessage notices that a slow node passes the system group to this one.
+func (r *reliefPolicy) observeMessage(group base.GroupID, message *raftpb.Message) {
+	if message.Type == raftpb.MsgTimeoutNow && group == base.SystemGroup && r.isNodeSlow(base.ReplicaID(message.From)) {
+		r.tenureEndTime = r.core.now + coordinatorTenure
+	}
 }
 
 // canTransfer reports whether no change of the leader or of the membership is in progress.

@@ -197,6 +197,21 @@ func TestPeersThatWaitForTheirRecoveryRelieveASlowNode(t *testing.T) {
 	}
 }
 
+func TestCoordinatorThatItsRoleMakesSlowMovesOnlyOnce(t *testing.T) {
+	c := newReliefCluster(t, base.MaxClusterVersion)
+	c.getLeaderDelay = func(n *scriptedNode) time.Duration {
+		if r := n.replicas[base.SystemGroup]; r != nil && r.isLeader() {
+			return 100 * time.Millisecond
+		}
+		return 0
+	}
+	firstTerm := c.nodes[0].replicas[base.SystemGroup].hardState.Term
+	c.runLoadFor(time.Minute)
+	if count := c.nodes[0].replicas[base.SystemGroup].hardState.Term - firstTerm; count != 1 {
+		t.Errorf("%d elections of the system group in a minute, expected 1", count)
+	}
+}
+
 func TestBriefAndMildDelaysMoveNothing(t *testing.T) {
 	c := newReliefCluster(t, base.MaxClusterVersion)
 	for range 10 {

@@ -87,6 +87,21 @@ They do. One run each, with 30 checked snapshots for each load:
 The second run had four S3 servers in place of two, so the times do not compare. All three remaining aborts had waited for 25 to 32 ms, which was the limit with a short hold timeout.
 An attempt with an awaited leader therefore now takes the longest timeout, and waits for 50 ms.
 
+## A thousand processes on one machine
+
+`BenchmarkScale` with 1,000 nodes, 16,384 shards and 500 writes a second on 32 cores is a case in which *every* node is late. Release 0.2 completed 49 of 50 first attempts there. The target was 95%, and it is missed.
+One run for each row:
+
+| Build | Result | Cause |
+|---|---|---|
+| Stand-ins and hand-overs | `init` failed, in two runs | Each coordinator was busy, so it counted as slow and passed its role on, in a circle |
+| The coordinator keeps its role for two minutes | No attempt completed | PREPARE repeated the full discovery through detours, which multiplied the reports. The coordinator spent 24% of its time receiving and decoding, and about half collecting garbage. |
+| Discovery is throttled, and decoding is cheaper | About 1 of 33 attempts completed | Mostly timeouts in ACQUIRE |
+| The same, without announcing tags in otherwise empty batches | No gain, so it was reverted | |
+
+By my estimate a hold now takes 14,000 messages against 3,000, and all of them share 32 cores within one window. Separate machines each send their own share.
+Release 0.3.1 has no valid run of this case. The next step is to count the messages by kind.
+
 ## Open
 
 - A leader whose *input* lags by 70 ms or more, without a pause, holds only for the grace period, and CUT reaches it as long after ACQUIRE as the coordinator took. So it aborts any attempt whose ACQUIRE takes over 10 ms, until its leaderships leave.

@@ -100,7 +100,19 @@ One run for each row:
 | The same, without announcing tags in otherwise empty batches | No gain, so it was reverted | |
 
 By my estimate a hold now takes 14,000 messages against 3,000, and all of them share 32 cores within one window. Separate machines each send their own share.
+A review found that the throttled discovery never asked a leader that a move had just created, so such an attempt timed out. After half of the timeout, a round asks every node again. That was not measured here.
 Release 0.3.1 has no valid run of this case. The next step is to count the messages by kind.
+
+## Cost without snapshots
+
+Six nodes with 180 shards on six cores and a tmpfs, in a closed loop, five alternating runs of 8 s each. Thousands a second:
+
+| | 0.3.1 | 0.4 |
+|---|---|---|
+| `GET`s | 1,088; 675; 843; 900; 808 | 1,251; 719; 1,157; 1,161; 748 |
+| Payment transfers | 40.7; 30.7; 32.3; 49.4; 32.7 | 44.1; 30.4; 45.3; 44.2; 28.5 |
+
+The host withheld up to 30 CPU seconds from a run, more often from those of 0.3.1, and the rates follow that. So these runs show no large loss, and can show neither a gain nor a loss of a few percent.
 
 ## Open
 

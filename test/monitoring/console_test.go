@@ -43,11 +43,15 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		running.MustCreateSnapshot()
 	}
+	// A recovery point would consume the fault point, and the history does not list its attempts.
+	running.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
+	time.Sleep(2 * time.Second)
 	// A node that is paused before the attempt can lose its shards in PREPARE, which fails nothing.
 	slow := running.Nodes()[(coordinator.Index+1)%6]
 	running.SetFaultPoints(slow, fault.Point{Name: "snapshot.member.acquire", Action: fault.ActionFreeze, Duration: 2 * time.Second, TriggerLimit: 1})
 	_, err := running.Run(clustertest.NewContext(t), "snapshot", "create", "--admin", coordinator.AdminAddress)
 	running.Must(err)
+	running.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "5s")
 	time.Sleep(4 * time.Second)
 	running.MustCreateSnapshot()
 	time.Sleep(3 * time.Second)

@@ -14,6 +14,8 @@ const (
 	prepareTimeout = time.Second
 	// Rounds of discovery are discoveryInterval apart, or discoveryIntervalPerNode for each candidate if that is more.
 	discoveryInterval, discoveryIntervalPerNode = 100 * time.Millisecond, 400 * time.Microsecond
+	// maxDiscoveryInterval leaves time for two more rounds within prepareTimeout.
+	maxDiscoveryInterval = 400 * time.Millisecond
 	// leaderSearchInterval separates the questions to the replicas of the shards that have no leader, between two rounds of discovery.
 	leaderSearchInterval = 20 * time.Millisecond
 	// maxSearchedShardCount bounds the shards of such a question, unless a fiftieth of all is more.
@@ -90,7 +92,7 @@ func (c *Coordinator) areReportsArriving(now time.Duration) bool {
 }
 
 func (c *Coordinator) getDiscoveryInterval() time.Duration {
-	return max(discoveryInterval, time.Duration(len(c.members))*discoveryIntervalPerNode)
+	return min(max(discoveryInterval, time.Duration(len(c.members))*discoveryIntervalPerNode), maxDiscoveryInterval)
 }
 
 func (c *Coordinator) canSearchLeaders() bool {
@@ -111,7 +113,8 @@ func (c *Coordinator) sendPrepare(now time.Duration) {
 	}
 	c.deadline = now + 2*leaderSearchInterval
 	isAsked := func(base.NodeID) bool { return true }
-	if len(c.reportTimes) > 0 {
+	// A move can give a shard a leader that ListReplicas omits, so the later rounds ask every candidate.
+	if len(c.reportTimes) > 0 && now < c.status.Phases[0].StartTime+prepareTimeout/2 {
 		isReplica := c.findReplicasWithoutLeader()
 		isAsked = func(node base.NodeID) bool { return isReplica[node] || c.isSilent(node) }
 	}

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,7 +141,8 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 		description.Checksum = barrier.SelectChecksumMode(topology.ClusterVersion)
 	}
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
-		for _, replica := range topology.GetShard(shard).Replicas {
+		placement := topology.GetShard(shard)
+		for _, replica := range slices.Concat(placement.Replicas, placement.Departing) {
 			nodes = append(nodes, replica.Node())
 		}
 		return nodes

@@ -2,12 +2,16 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/witness"
 )
+
+// errLeftSeries fails an action of the manager while the cluster changes its series. The manager then plans another.
+var errLeftSeries = errors.New("the cluster has left series")
 
 func (c *coordinator) getOwnership() catalog.Ownership {
 	isObserving := c.system.IsObserving() // A loss is in the topology before the observation ends.
@@ -38,7 +42,7 @@ func (c *coordinator) requireSeries(ctx context.Context, series string) error {
 		return err
 	}
 	if header := c.getHeader(); header.Series != series || header.LossCount < c.getOwnership().LossCount {
-		return fmt.Errorf("the cluster has left series %s", series)
+		return fmt.Errorf("%w %s", errLeftSeries, series)
 	}
 	return nil
 }

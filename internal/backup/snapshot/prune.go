@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -186,6 +187,9 @@ func (c *coordinator) deleteAndWait(ctx context.Context, requestID string, ids [
 		series = stored.Series
 		response.FreedBytes, response.DamagedIDs = c.freedBytes-initialFreedBytes, listDamagedIDs(&stored, nil)
 		failure = cmp.Or(c.collectionError, c.manager.GetRepositoryError())
+		if errors.Is(failure, errLeftSeries) { // stored may not have the next series yet.
+			failure = nil
+		}
 		return failure != nil || !stored.NeedsCollection && stored.Head.OldestNumber >= stored.Window.OldestNumber && !slices.ContainsFunc(command.IDs, stored.IsBeingDeleted)
 	})
 	if len(command.IDs) > 0 && !strings.HasPrefix(command.IDs[0], series+"-") {

@@ -21,7 +21,7 @@ func getBranchTimeline(current *topology.Topology) string {
 func (c *coordinator) recordSeriesStart(ctx context.Context, store *repository.Repository, action catalog.Stage) error {
 	header := c.getHeader()
 	if header.GetTarget() != action.Target {
-		return fmt.Errorf("the cluster has left series %s", action.Series)
+		return fmt.Errorf("%w %s", errLeftSeries, action.Series)
 	}
 	restores, err := c.config.ListForeignRestores(c.system)
 	if err != nil {

@@ -49,6 +49,13 @@ const (
 	repeatOvertaken      repeatFailure = "successor"
 )
 
+// init exports every cause before its first increment.
+func init() {
+	for _, cause := range []repeatFailure{repeatLostLeadership, repeatUndecided, repeatTooLarge, repeatOvertaken} {
+		failedRepeatCounter.WithLabelValues(string(cause))
+	}
+}
+
 // SuccessorFinder knows the requests that follow one read on its connection.
 type SuccessorFinder interface {
 	// FindSuccessors reports whether any of them may read or write a key of operations, or, without
